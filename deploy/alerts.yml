@@ -17,6 +17,13 @@ groups:
         annotations:
           summary: Shard {{ $labels.shard }} of cell {{ $labels.cell }} cannot serve; see `plas status`.
 
+      - alert: PlasModelUnavailable
+        expr: max by (model) (plas_model_engines) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No engine serves the model {{ $labels.model }}; see `plas status`.
+
       - alert: PlasShardTakenOver
         expr: max by (cell) (changes(plas_shard_epoch[10m])) > 0
         labels: {severity: info}

@@ -1,5 +1,7 @@
 # Several models
 
+This entry covers the model table and `plas up`. [one-owner.md](one-owner.md) covers the shard.
+
 ## The problem
 
 Release 0.2.0 served one model, and each shard chose it for itself: the first engine set it, and a
@@ -23,35 +25,43 @@ changes a model. The options were weighed by argument; only the last was built.
 | Each gateway routes by its own file | During a reload, two gateways send one call ID to two models, and it runs twice. A restarted gateway forgets where an alias pointed |
 | Several models in each shard | One place decides everything about a program, but each shard needs an engine of each model, and a model with two engines cannot span eight shards |
 | A home shard that records each program's model | One more commit for each program, and each model depends on every cell |
-| **A model table in the slot map** | Chosen. The map already has a compare-and-set, is stored before it is used, reaches every node and is in every backup |
+| **A model table in the slot map** | Chosen in 0.3.0. The map already has a compare-and-set, is stored before it is used, reaches every node and is in every backup |
 
-Each model has its own range of slots in the one map, so a resize, a backup and the status needed only
-the model of a cell. Adding a model appends a range and moves no data. A cell without a named model
-enrols no engine, so only the deciding cell's first engine can name it.
+The table is still in the slot map. A shard enrols no engine until the table names a model, so only the
+deciding cell's first engine can name it.
 
-## Repointing an alias
+## From cells per model to pools
 
-The table keeps its earlier versions, which gives each name a route: the models that it has meant, then
-the present one. A name that never moved has one step, and touches no other model.
+Releases 0.3.0 and 0.4.0 also gave each model its own cells and its own range of slots. That looked cheap: a
+resize, a backup and the status needed only the model of a cell. We rejected "several models in each shard"
+for needing an engine of each model in each shard, and that was the wrong trade. A program became one *part*
+per model, and everything that a single owner gives for free had to be rebuilt in the gateway:
 
-- A program records the names under which it was admitted. The first idea was to record only the
-  table's version. That fails after a rollback: a program that reached model B by B's own name also
-  qualifies for the alias, and admits a call that model A has already run.
-- With several steps, the call ID is looked up in every model before any admits it. Otherwise the
-  successor of an ended program in the new model admits a call of its predecessor.
-- A shard admits or declines only under the gateway's version of the table. A decline therefore holds
-  against every gateway with an earlier version. `tests/models/test_model_table.py` interleaves
-  gateways and shards with different versions.
-- A first model that once accepted any name has also answered the names of later models. Skipping it for
-  those names kept an added model independent of its cell, but ran such calls again, even deleted ones:
-  4 or 5 calls in each of three runs that added a model under load. A call with an ID therefore looks there first.
-- A former model answers a resubmission only from a program that has used the requested name. Otherwise
-  one request that is sent to two models under the same IDs gets the first model's answer twice.
+| Needed | Mechanism of 0.4.0 | What remained wrong |
+|---|---|---|
+| A moved alias runs no call twice | A *route* of steps through every model that the name had meant, under one table version | A call with an ID waited for the former model's cell. The routes never shrank |
+| A read finds its call | A search of all models, which ranked five kinds of name match, also in tombstones | Ambiguous after 64 resubmissions, and for older records |
+| An active program keeps its results | Gateways renewed the other parts | A gateway's restart, or one model's outage, lost results |
+| One service total and one sequence | None | A long program looked new in its second model |
 
-The routes never shrink, because without retention a call ID never expires. A call without an ID skips
-the steps that only look for its ID, and one that starts a conversation goes straight to the present model.
-Letting the other steps expire for such calls was rejected: it needs a time for each earlier table, or
-the next change of any alias returns a long session to its former model.
+Now the slot depends only on the program, and the shard resolves the name in the admitting commit. A call
+takes one step whatever its alias has meant; in 0.4.0, one move doubled the median of a one-token first call
+(18.2 to 29.0 ms for 9.4 to 13.8 ms). These details were weighed by argument:
+
+- **The table's version stays in `Submit`.** Cells learn a table through gateways, so a shard can be behind
+  the gateway whose status has ended `plas reload`. It would answer 404 for an added model, or bind a new
+  program to the old one. Such a shard redirects, and the gateway resends after 20 ms. Making the reload wait
+  for every shard was rejected: one failed cell would fail each reload, and SIGHUP waits for nothing.
+- **The earlier tables stay, as `replaced_models`.** No request reads them, but the rule for stale files below
+  does. The last 100 suffice.
+- **A model keeps its index**, because released response IDs contain it.
+- **`finish` and `DELETE` with `?model=` are refused for a program that has used another model.** Ignoring the
+  parameter would let a released SDK with `Client(model=...)` delete more than it did.
+- **A file that omits a served model is ignored.** Treating the omission as a retirement would let a stale
+  file, which matches no earlier table once a retired entry is added, cancel that model's calls.
+- **`cells.model` is still accepted**, as one more served name, so that a released file of one model works.
+- **A released map of several models decodes, and is refused.** Serving it would hide every part outside the
+  first model, and then purge it as a stale program.
 
 ## A stale file
 
@@ -70,7 +80,7 @@ and reject its programs on the healthy one.
 
 ## Measurements
 
-These ran on one busy 32-core machine, with `plas up` on SQLite.
+These ran on release 0.3.0, on one busy 32-core machine, with `plas up` on SQLite.
 
 | Check | Result |
 |---|---|
@@ -83,7 +93,7 @@ These ran on one busy 32-core machine, with `plas up` on SQLite.
 | One-token calls to one model, alone and while another gets 200 prompts of 20,000 tokens a second and rejects 94% | Median 18 and 17 ms, maximum 32 and 30 ms; 50 and 250 calls, none rejected |
 | Deleting a tenant with 6,000 programs in two models | 1.6 s; 1.7 s on PostgreSQL |
 
-## What went wrong
+## What went wrong with cells per model
 
 - Naming a model cancelled open calls as a change of model. Stores of 0.1.0 have calls and no model,
   which the upgrade test caught.

@@ -2,12 +2,15 @@
 
 import asyncio
 import json
+from contextlib import nullcontext
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from plas.engine.adapter.chunks import Completion
 from plas.engine.adapter.client import ServerClient, ServerError
 from plas.engine.adapter.discovery import (
+    ModelMismatchError,
     ProbeRejectedError,
     discover_server,
     fetch_model,
@@ -34,7 +37,7 @@ def run_discovery(server, isolates_tenants=False, **settings):
     async def discover():
         client = ServerClient(f"{server.url}/v1/", None)
         try:
-            model = await fetch_model(client, None)
+            model = await fetch_model(client)
             server_settings = ServerSettings(server.url, **settings)
             return await discover_server(client, server_settings, model, isolates_tenants)
         finally:
@@ -75,11 +78,21 @@ def stream_responses(response, request_count=1):
 
 
 @pytest.mark.parametrize(
-    ("configured_name", "cell_model", "expected"),
-    [(None, "", None), (None, "cell", "cell"), ("named", "", "named"), ("named", "cell", "cell")],
+    ("configured_name", "fleet_models", "expected"),
+    [
+        (None, "", "a"),
+        (None, "cb", "b"),
+        ("b", "", "b"),
+        ("b", "ab", "b"),
+        ("b", "a", None),
+        (None, "c", None),
+    ],
 )
-def test_choice_of_the_fleet_model(configured_name, cell_model, expected):
-    assert FleetModel(configured_name, lambda: cell_model).get_name() == expected
+def test_choice_of_the_fleet_model(configured_name, fleet_models, expected):
+    client = Mock(fetch=AsyncMock(return_value=b'{"data": [{"id": "a"}, {"id": "b"}]}'))
+    choice = FleetModel(configured_name, lambda: list(fleet_models)).fetch_entry(client)
+    with nullcontext() if expected else pytest.raises(ModelMismatchError):
+        assert asyncio.run(choice).id == expected
 
 
 def test_generic_server_gets_no_test_request(server):

@@ -36,7 +36,7 @@ def test_probe_reaches_the_server_that_gets_new_connections():
         async with await asyncio.start_server(serve_connection, "127.0.0.1", 0) as server:
             client = ServerClient(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", None)
             with contextlib.closing(client.pool):
-                return [(await fetch_model(client, None)).id for _ in range(2)]
+                return [(await fetch_model(client)).id for _ in range(2)]
 
     assert asyncio.run(send_probes()) == ["old", "new"]
 

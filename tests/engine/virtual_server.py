@@ -121,7 +121,7 @@ class VirtualServer(Simulation):
             self,
             spec=EngineSpec(0, "engine", CONTEXT_TOKENS),
             info=self.info,
-            model=FleetModel("m", lambda: ""),
+            model=FleetModel("m", list),
             stall_timeout_s=STALL_TIMEOUT_S,
         )
         self.engine = enrolment.engine

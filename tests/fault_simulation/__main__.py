@@ -10,6 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from tests.fault_simulation.cluster import Cluster
+from tests.fault_simulation.fleet.models import ModelFleetScenario
 from tests.fault_simulation.fleet.recovery import RecoveryScenario
 from tests.fault_simulation.fleet.scenario import FleetScenario
 from tests.fault_simulation.fleet.servers import ServerFleetScenario
@@ -46,6 +47,7 @@ def main():
         ("--fleet", FleetScenario, "run whole processes, with retention, resizes and backups"),
         ("--recovery", RecoveryScenario, "replace stores of a fleet, and crash its recoveries"),
         ("--server-fleet", ServerFleetScenario, "like --fleet, with servers behind the adapter"),
+        ("--model-fleet", ModelFleetScenario, "like --fleet, with three models and a rollout"),
     ):
         scenarios.add_argument(
             option, dest="scenario", action="store_const", const=scenario_type, help=description

@@ -5,7 +5,7 @@ from contextlib import ExitStack
 
 import httpx
 
-from plas.client import Client
+from plas.client import CallRequest, Client
 from plas.deploy.local import LocalCluster
 from tests.engine.helpers import TIMEOUT_S
 from tests.engine.mock_server import run_mock_server
@@ -21,11 +21,21 @@ REPOINTED_ALIASES = """
 [models.small]
 aliases = ["claude-*", "agent"]
 """
+RETIRED = f"{REPOINTED_ALIASES}[models.large]\nretired = true"
+SIMULATED_MODELS = "[models.large]\n[models.small]\n"
 _prompt_indexes = itertools.count()
 
 
 def build_messages(text=None):
     return [{"role": "user", "content": text or f"task {next(_prompt_indexes)}"}]
+
+
+def build_call(model=None, **fields):
+    return CallRequest(build_messages(), max_tokens=5, model=model, **fields)
+
+
+def get_error_code(response):
+    return response.json()["error"]["code"]
 
 
 class ModelFleet(ExitStack):
@@ -59,6 +69,10 @@ class ModelFleet(ExitStack):
     def send_chat(self, model, messages=None, headers=None, **fields):
         body = {"model": model, "messages": messages or build_messages(), "max_tokens": 5}
         return self.http.post("/v1/chat/completions", json=body | fields, headers=headers)
+
+    def submit_call(self, program_id, call_id, model="agent", **fields):
+        body = {"model": model, "messages": build_messages(call_id), "max_tokens": 5} | fields
+        return self.http.put(f"/v1/programs/{program_id}/calls/{call_id}?wait_s=60", json=body)
 
     def get_answering_model(self, model, *arguments, **options):
         """Return the model of the server that has received the request. The reply must name it."""

@@ -1,4 +1,4 @@
-"""No fault changes the model of a cell, and cells never choose different models."""
+"""No fault changes the models of a fleet, and its cells never choose different ones."""
 
 import shutil
 import signal

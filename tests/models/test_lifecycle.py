@@ -1,7 +1,6 @@
 """Models are added, retired and replaced, and keep their data through resizes and backups."""
 
 import json
-import signal
 import time
 
 from plas.bench.workload import write_workload
@@ -9,11 +8,13 @@ from plas.client import CallRequest, Simulation
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from tests.bench.test_live_stock_client import PROGRAM
 from tests.engine.helpers import wait_until
-from tests.models.fleet import ALIASES, REPOINTED_ALIASES, build_messages
-from tests.operations.helpers import get_status, run_plas, signal_process, suspend_restarts
+from tests.models.fleet import ALIASES, RETIRED, SIMULATED_MODELS, build_messages
+from tests.operations.helpers import get_status, run_plas
 from tests.operations.test_resize import resize_cluster
 
-SIMULATED_MODELS = "[models.large]\n[models.small]\n"
+
+def count_engines(fleet):
+    return {item["name"]: item["engine_count"] for item in get_status(fleet.cluster.url)["models"]}
 
 
 def test_one_model_becomes_two_and_then_the_other_one(fleet):
@@ -27,7 +28,7 @@ def test_one_model_becomes_two_and_then_the_other_one(fleet):
     assert send_keyed_call() == "large"
     identity_path = fleet.data_dir / "identity.json"
     identity = json.loads(identity_path.read_text())
-    identity["server_models"], identity["cell_sizes"][0]["model"] = {}, ""  # As in release 0.2.0.
+    identity["server_models"], identity["served_models"] = {}, []  # As in release 0.2.0.
     identity_path.write_text(json.dumps(identity))
 
     fleet.start('[models.small]\naliases = ["agent"]', names=["small", "large"])
@@ -46,22 +47,17 @@ def test_one_model_becomes_two_and_then_the_other_one(fleet):
     assert run_plas("status", "--data-dir", fleet.data_dir).returncode == 0
 
 
-def test_status_needs_the_cell_of_a_retired_model_but_not_its_server(fleet):
+def test_status_does_not_need_the_server_of_a_retired_model(fleet):
     def get_exit_code():
         return run_plas("status", "--data-dir", fleet.data_dir).returncode
 
     fleet.start(ALIASES)
     for _ in range(2):
-        assert fleet.reload(f"{REPOINTED_ALIASES}[models.large]\nretired = true").returncode == 0
+        assert fleet.reload(RETIRED).returncode == 0
     fleet.servers["large"].stop()
     wait_until(lambda: get_status(fleet.cluster.url)["engine_count"] == 1)
     time.sleep(4 * HEARTBEAT_INTERVAL_S)  # A new host would report the server as missing.
     assert get_exit_code() == 0
-    states = [shard["state"] for shard in get_status(fleet.cluster.url)["shards"]]
-    assert states == ["retired", "serving"]
-    with suspend_restarts(fleet.cluster):
-        signal_process(fleet.cluster, "scheduler", signal.SIGKILL)
-        assert get_exit_code() == 1
     fleet.servers["large"].start()
     assert fleet.reload(ALIASES).returncode == 0
     wait_until(lambda: fleet.send_chat("agent").json().get("model") == "large")
@@ -83,10 +79,6 @@ def test_call_that_named_a_model_before_it_was_added_is_not_run_again(fleet):
     assert send_keyed_call("small", "deleted").status_code == 410
     assert fleet.count_requests() == {"large": 2, "small": 0}
     assert fleet.get_answering_model("small", headers={"X-Program-Id": "kept"}) == "small"
-    for name in fleet.servers:
-        assert send_keyed_call(name, "new").json()["model"] == name
-    fleet.http.delete("/v1/programs/new?model=small").raise_for_status()
-    assert fleet.client.get_call("new", "key").model == "large"
 
 
 def test_server_that_is_down_at_a_start_keeps_or_gets_its_model(fleet):
@@ -155,14 +147,15 @@ def test_models_keep_their_programs_through_a_resize_and_a_restore(fleet, tmp_pa
         fleet.client.run_call(
             program_id, "c0", CallRequest(build_messages(), max_tokens=1, model=name)
         )
-    resize_cluster(fleet.data_dir, "--model", "small", "--cells", 2, "--shards", 2, "--engines", 4)
-    models = fleet.http.get("/v1/cluster").json()["models"]
-    assert [model["cells"] for model in models] == [[0], [1, 2]]
+    resize_cluster(fleet.data_dir, "--cells", 2, "--shards", 2, "--engines", 4)
+    resize_cluster(fleet.data_dir, "--model", "small", "--engines", 6)
+    wait_until(lambda: count_engines(fleet) == {"large": 4, "small": 6})
     check_calls()
     run_plas("backup", "--data-dir", fleet.data_dir, tmp_path / "backup").check_returncode()
     fleet.data_dir = tmp_path / "restored"
     run_plas("restore", tmp_path / "backup", "--data-dir", fleet.data_dir).check_returncode()
     fleet.start(SIMULATED_MODELS, names=[], options=["--engines=4"])
+    assert count_engines(fleet) == {"large": 4, "small": 6}
     check_calls()
     resize_cluster(fleet.data_dir, "--cells", 1, "--shards", 2, "--engines", 2)
     check_calls()

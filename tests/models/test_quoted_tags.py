@@ -2,8 +2,7 @@
 
 from plas.gateway.tool_call_ids import tag_tool_call_id
 from plas.protocol.routing import SUCCESSOR_SEPARATOR
-from tests.models.fleet import ALIASES
-from tests.models.test_rollouts import RETIRED
+from tests.models.fleet import ALIASES, RETIRED
 
 TOOL_CALL_ID = tag_tool_call_id(f"root{SUCCESSOR_SEPARATOR}{'1' * 16}", "call_1")
 USER = {"role": "user", "content": "task"}

@@ -1,6 +1,5 @@
 """`plas up` keeps the models of real servers through restarts and restores."""
 
-import json
 import ssl
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, HTTPServer
@@ -9,7 +8,6 @@ import pytest
 import trustme
 
 from plas.deploy import server_models
-from plas.deploy.backup_directory import write_manifest
 from plas.deploy.data_directory import CellSize, Identity
 from plas.deploy.local_models import ModelOptions, assign_models
 from plas.runtime.config import ConfigError, ModelSettings
@@ -18,19 +16,12 @@ from tests.models.fleet import build_messages
 from tests.operations.helpers import run_plas
 
 
-@pytest.mark.parametrize("is_released_backup", [False, True])
-def test_backup_with_a_retired_model_starts(fleet, tmp_path, is_released_backup):
+def test_backup_with_a_retired_model_starts(fleet, tmp_path):
     headers, backup_dir = {"X-Program-Id": "p", "X-Call-Id": "c0"}, tmp_path / "backup"
     fleet.start()
     fleet.send_chat("large", build_messages(), headers).raise_for_status()
     fleet.start(names=["small"])
     run_plas("backup", "--data-dir", fleet.data_dir, backup_dir).check_returncode()
-    if is_released_backup:
-        identity = json.loads((backup_dir / "identity.json").read_text())
-        identity["cell_sizes"][0]["target_engine_count"] = 1  # As release 0.3.0 wrote it.
-        (backup_dir / "identity.json").write_text(json.dumps(identity))
-        (backup_dir / "backup.json").unlink()
-        write_manifest(backup_dir)
     fleet.data_dir = tmp_path / "restored"
     run_plas("restore", backup_dir, "--data-dir", fleet.data_dir).check_returncode()
     fleet.start(names=["small"])
@@ -60,7 +51,9 @@ def test_model_stays_real_after_a_start_whose_only_server_was_down(is_released_i
     def start_cluster(urls, answers):
         assign_models(identity, ModelOptions(urls, None, {"a": ModelSettings()}, answers), False)
 
-    identity = Identity(1, 1, "sqlite", "", "", cell_sizes=[CellSize("sqlite", 1, 1, 1, "a")])
+    identity = Identity(
+        1, 1, "sqlite", "", "", cell_sizes=[CellSize("sqlite", 1, 1, 1)], served_models=["a"]
+    )
     if is_released_identity:
         identity.server_models = {"first": "a"}
     else:

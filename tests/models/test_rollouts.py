@@ -1,199 +1,183 @@
-"""Requests act on the right part of a program while its models are added, paused and retired."""
+"""An alias moves, its model retires and returns, and no program changes its model without need."""
 
-import http.client
 import os
 import signal
-from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import closing
 
 import pytest
-from msgspec.structs import replace
 
-from plas.client import ApiError
-from tests.engine.helpers import TIMEOUT_S, wait_until
-from tests.models.fleet import ALIASES, REPOINTED_ALIASES, build_messages
-from tests.models.test_faults import start_process
-from tests.models.test_routing import build_call, pause_cells
+from tests.engine.helpers import wait_until
+from tests.models.fleet import (
+    ALIASES,
+    REPOINTED_ALIASES,
+    RETIRED,
+    SIMULATED_MODELS,
+    build_call,
+    build_messages,
+    get_error_code,
+)
 from tests.operations.test_resize import resize_cluster
 
-RETIRED = f"{REPOINTED_ALIASES}[models.large]\nretired = true"
+TOOLS = [{"type": "function", "function": {"name": "read_file", "parameters": {}}}]
 RETIRED_NAME_AS_ALIAS = '[models.small]\naliases = ["l*"]\n[models.large]\nretired = true'
 
 
-def submit_call(fleet, program_id, call_id, model="agent", **fields):
-    body = {"model": model, "messages": build_messages(call_id), "max_tokens": 5} | fields
-    return fleet.http.put(f"/v1/programs/{program_id}/calls/{call_id}?wait_s=60", json=body)
+def get_model(response):
+    return response.raise_for_status().json()["model"]
 
 
-def get_error_code(response):
-    return response.json()["error"]["code"]
+def test_repointed_alias_cancels_no_call_and_runs_none_twice(fleet):
+    fleet.start(ALIASES)
+    session, keyed_messages = {"X-Session-Id": "session"}, build_messages()
+
+    def send_keyed_calls():
+        responses = [
+            fleet.send_chat("agent", keyed_messages, {"X-Call-Id": "key", **headers}, tools=TOOLS)
+            for headers in ({}, {"X-Session-Id": "ended"}, {"X-Program-Id": "explicit"})
+        ]
+        return [response.raise_for_status().json()["model"] for response in responses]
+
+    assert send_keyed_calls() == ["large"] * 3
+    assert fleet.get_answering_model("agent", headers=session) == "large"
+    assert fleet.get_answering_model("large", headers={"X-Session-Id": "direct"}) == "large"
+    history = build_messages()
+    history += [fleet.send_chat("agent", history).json()["choices"][0]["message"]]
+    fleet.servers["large"].token_limit = 0
+    open_call = build_call("agent")
+    fleet.client.submit_call("open", "c0", open_call)
+
+    assert fleet.reload(REPOINTED_ALIASES).returncode == 0
+    fleet.servers["large"].token_limit = None
+    assert fleet.client.run_call("open", "c0", open_call).model == "large"
+    assert fleet.client.run_call("open", "c1", build_call("agent", parent="c0")).model == "large"
+    assert fleet.get_answering_model("agent", history + build_messages()) == "large"
+    assert fleet.get_answering_model("agent") == "small"
+    assert fleet.get_answering_model("agent", headers={"X-Session-Id": "direct"}) == "small"
+    assert fleet.get_answering_model("agent", headers={"X-Session-Id": "ended"}) == "small"
+    for step in ("repointed", "restarted", "rolled back"):
+        if step == "restarted":
+            fleet.start(REPOINTED_ALIASES)
+        elif step == "rolled back":
+            assert fleet.reload(ALIASES).returncode == 0
+        assert fleet.get_answering_model("agent", headers=session) == "large"
+        counts = fleet.count_requests()
+        assert send_keyed_calls() == ["large"] * 3
+        assert fleet.count_requests() == counts
+    assert fleet.get_answering_model("agent", headers={"X-Session-Id": "ended"}) == "small"
+    assert fleet.get_answering_model("agent") == "large"
 
 
-def test_gateway_with_a_stale_table_reads_and_deletes_in_the_right_models(fleet):
-    fleet.start(names=[], options=("--engines", 2, "--gateways", 2, "--server-model", "large"))
+def test_previous_response_continues_across_models(fleet):
+    def create_response(model, previous=None, call_id=None):
+        body = {"model": model, "input": f"turn for {model}", "max_output_tokens": 20}
+        body["previous_response_id"] = previous and previous["id"]
+        headers = call_id and {"X-Call-Id": call_id}
+        return (
+            fleet.http.post("/v1/responses", json=body, headers=headers).raise_for_status().json()
+        )
+
+    fleet.start(ALIASES)
+    first = create_response("agent")
+    assert fleet.reload(REPOINTED_ALIASES).returncode == 0
+    second = create_response("agent", first, "second")
+    third = create_response("small", second, "third")
+    fourth = create_response("small", third)
+    assert [item["model"] for item in (second, third, fourth)] == ["large", "small", "small"]
+    texts = [item["content"] for item in fleet.servers["small"].requests[-1]["messages"][::2]]
+    assert texts == ["turn for agent"] * 2 + ["turn for small"] * 2
+    assert create_response("agent", first, "second")["id"] == second["id"]
+    assert create_response("small", second, "third")["id"] == third["id"]
+    assert fleet.count_requests() == {"large": 2, "small": 2}
+
+
+@pytest.mark.parametrize("instructions", [None, "Be brief."])
+def test_resubmitted_response_outlives_its_parents_text_under_a_moved_alias(fleet, instructions):
+    def create_response(**fields):
+        body = {"model": "agent", "input": "task", "max_output_tokens": 20} | fields
+        headers = {"X-Call-Id": f"call-{len(fields)}"}
+        return fleet.http.post("/v1/responses", json=body, headers=headers)
+
+    fleet.start(ALIASES)
+    fields = {"previous_response_id": create_response().json()["id"], "instructions": instructions}
+    response = create_response(**fields).raise_for_status()
+    fleet.client.finish_program(response.headers["X-Program-Id"])
+    assert fleet.reload(REPOINTED_ALIASES).returncode == 0
+    assert create_response(**fields).json()["output"] == response.json()["output"]
+    fleet.client.delete_program(response.headers["X-Program-Id"])
+    assert create_response(**fields).status_code == 410
+    assert fleet.count_requests() == {"large": 2, "small": 0}
+
+
+def test_program_continues_on_the_new_model_after_a_retirement(fleet):
+    fleet.start(ALIASES)
+    results = {
+        key: fleet.submit_call(key, "c0").json() for key in ("active", "finished", "deleted")
+    }
+    fleet.client.finish_program("finished")
+    fleet.client.delete_program("deleted")
+    assert fleet.reload(RETIRED).returncode == 0
+    assert get_model(fleet.submit_call("active", "c1", parent="c0")) == "small"
+    assert get_model(fleet.submit_call("active", "c2", None, parent="c0")) == "small"
+    assert get_error_code(fleet.submit_call("active", "c3", "large")) == "model_not_found"
+    assert get_error_code(fleet.submit_call("finished", "c1")) == "program_finished"
+    for call_id in ("c0", "c1"):
+        assert get_error_code(fleet.submit_call("deleted", call_id)) == "program_deleted"
+    for program_id in ("active", "finished"):
+        assert fleet.submit_call(program_id, "c0").json() == results[program_id]
+    assert [call.sequence for call in fleet.client.get_results("active")] == [1, 2, 3]
+    assert fleet.count_calls_by_model() == fleet.count_requests() == {"large": 3, "small": 2}
+
+
+def test_retired_name_can_become_an_alias_and_return(fleet):
+    fleet.start(ALIASES)
+    first = fleet.submit_call("p", "c0", "large").json()
+    assert fleet.reload(RETIRED_NAME_AS_ALIAS).returncode == 0
+    second = fleet.submit_call("p", "c1", "large", parent="c0").json()
+    assert fleet.submit_call("p", "c0", "large").json() == first
+    assert fleet.reload(ALIASES).returncode == 0
+    assert fleet.submit_call("p", "c1", "large", parent="c0").json() == second
+    fleet.submit_call("p", "c2", "large").raise_for_status()
+    assert [call.model for call in fleet.client.get_results("p")] == ["large", "small", "large"]
+
+
+def test_resubmission_under_a_second_name_survives_the_move_of_that_name(fleet):
+    fleet.start(ALIASES)
+    result = fleet.submit_call("p", "c0", "large").json()
+    fleet.client.finish_program("p")
+    assert fleet.submit_call("p", "c0", "agent").json() == result
+    fleet.start(REPOINTED_ALIASES)
+    assert fleet.submit_call("p", "c0", "agent").json() == result
+
+
+def test_program_keeps_the_model_of_its_alias_through_a_resize(fleet):
+    program_ids = [f"p{index}" for index in range(12)]
+    fleet.start(ALIASES, names=[], options=["--engines=4"])
+    for program_id in program_ids:
+        fleet.submit_call(program_id, "c0").raise_for_status()
+    assert fleet.reload(f"{REPOINTED_ALIASES}[models.large]").returncode == 0
+    resize_cluster(fleet.data_dir, "--cells", 2)
+    assert {get_model(fleet.submit_call(key, "c1")) for key in program_ids} == {"large"}
+    assert {get_model(fleet.submit_call(f"new-{key}", "c0")) for key in program_ids} == {"small"}
+
+
+def test_every_cell_admits_by_the_new_table_once_the_reload_has_ended(fleet):
+    fleet.start(ALIASES, names=[], options=["--engines=4", "--cells=2"])
+    for round_index in range(6):
+        expected = ("small", "large")[round_index % 2]
+        settings = f"{REPOINTED_ALIASES}[models.large]" if expected == "small" else ALIASES
+        assert fleet.reload(settings).returncode == 0
+        assert {get_model(fleet.send_chat("agent")) for _ in range(8)} == {expected}
+
+
+def test_gateway_with_a_stale_table_reaches_an_added_model(fleet):
+    fleet.start("[models.large]", names=[], options=("--engines", 2, "--gateways", 2))
     active, paused = (p for p in fleet.cluster.read_processes() if p["role"] == "gateway")
     fleet.http.base_url = f"http://{active['address']}"
-    requests = [("GET", "read/calls/c"), ("DELETE", "both"), ("DELETE", "scoped?model=small")]
-    connections = [
-        fleet.enter_context(closing(http.client.HTTPConnection(paused["address"], None, TIMEOUT_S)))
-        for _ in requests
-    ]
-    for connection in connections:
-        connection.request("GET", "/health")
-        connection.getresponse().read()
     os.kill(paused["pid"], signal.SIGSTOP)
     try:
-        for connection, (method, path) in zip(connections, requests, strict=True):
-            connection.request(method, f"/v1/programs/{path}")
-        fleet.settings_path.write_text("[models.large]\n[models.small]\n")
-        start_process(fleet, "reload", "--data-dir", fleet.data_dir)  # It waits for all gateways.
-        wait_until(lambda: fleet.send_chat("small").json().get("model") == "small")
-        submit_call(fleet, "read", "c", "small").raise_for_status()
-        for program_id in ("both", "scoped"):
-            for model in ("large", "small"):
-                submit_call(fleet, program_id, "c", model).raise_for_status()
+        fleet.settings_path.write_text(SIMULATED_MODELS)
+        os.kill(fleet.cluster.pid, signal.SIGHUP)
+        wait_until(lambda: fleet.submit_call("p", "c0", "small").status_code == 200)
     finally:
         os.kill(paused["pid"], signal.SIGCONT)
-    assert [connection.getresponse().status for connection in connections] == [200] * 3
-    assert [
-        fleet.http.get(f"/v1/programs/{program_id}/calls/c?model={model}").status_code
-        for program_id in ("both", "scoped")
-        for model in ("large", "small")
-    ] == [410, 410, 200, 410]
-
-
-def test_program_outlives_the_deletion_of_its_part_in_a_retired_model(fleet):
-    fleet.start(ALIASES, names=[], options=("--engines", 8))
-    for program_id in ("active", "idle"):
-        submit_call(fleet, program_id, "old").raise_for_status()
-    submit_call(fleet, "active", "direct", "small").raise_for_status()
-    for program_id in ("active", "idle"):
-        fleet.http.delete(f"/v1/programs/{program_id}?model=large").raise_for_status()
-    resize_cluster(fleet.data_dir, "--model", "large", "--shards", 4)
-    assert fleet.reload(RETIRED).returncode == 0
-    result = submit_call(fleet, "active", "new").raise_for_status().json()
-    assert submit_call(fleet, "active", "new").json() == result
-    assert fleet.send_chat("agent", headers={"X-Program-Id": "active"}).json()["model"] == "small"
-    for ids in (("active", "old"), ("idle", "old"), ("idle", "new")):
-        assert get_error_code(submit_call(fleet, *ids)) == "program_deleted"
-    assert fleet.count_calls_by_model() == {"large": 2, "small": 3}
-
-
-def test_retired_name_selects_its_own_part_although_an_alias_matches_it(fleet):
-    def list_results(program_id):
-        response = fleet.http.get(f"/v1/programs/{program_id}/results?model=large")
-        return [call["call_id"] for call in response.raise_for_status().json()["results"]]
-
-    fleet.start(ALIASES)
-    submit_call(fleet, "both", "old", "large").raise_for_status()
-    assert fleet.reload(RETIRED_NAME_AS_ALIAS).returncode == 0
-    submit_call(fleet, "both", "new", "small").raise_for_status()
-    submit_call(fleet, "later", "new", "large").raise_for_status()
-    assert (list_results("both"), list_results("later")) == (["old"], ["new"])
-    fleet.http.post("/v1/programs/both/finish?model=large").raise_for_status()
-    for program_id in ("both", "later"):
-        target = f"/v1/programs/{program_id}?model=large"
-        assert [fleet.http.delete(target).status_code for _ in range(2)] == [200, 410]
-    submit_call(fleet, "both", "last", "large").raise_for_status()
-    assert list_results("both") == ["new", "last"]
-    assert fleet.http.get("/v1/programs/both/calls/new?model=large").status_code == 200
-
-
-def test_retired_name_reaches_every_part_that_has_used_it(fleet):
-    fleet.start(ALIASES)
-    submit_call(fleet, "p", "old", "large").raise_for_status()
-    assert fleet.reload(RETIRED_NAME_AS_ALIAS).returncode == 0
-    submit_call(fleet, "p", "new", "large").raise_for_status()
-    for model, call_id in (("large", "old"), ("small", "new")):
-        (result,) = fleet.http.get(f"/v1/programs/p/results?model={model}").json()["results"]
-        assert result["call_id"] == call_id
-    assert fleet.http.get("/v1/programs/p?model=large").json()["call_count"] == 2
-    fleet.http.post("/v1/programs/p/finish?model=large").raise_for_status()
-    assert get_error_code(submit_call(fleet, "p", "last", "large")) == "program_finished"
-    fleet.http.delete("/v1/programs/p?model=large").raise_for_status()
-    for call_id in ("old", "new"):
-        assert fleet.http.get(f"/v1/programs/p/calls/{call_id}?model=large").status_code == 410
-
-
-def test_sdk_does_not_read_a_call_without_a_model_in_that_of_an_equal_call_id(fleet):
-    fleet.start(ALIASES)
-    fleet.client.run_call("p", "draft", build_call("large"))
-    review = replace(build_call(None), parent="draft")
-    assert fleet.client.run_call("p", "review", review).model == "large"
-    assert fleet.client.run_call("p", "review", build_call("small")).model == "small"
-    with pytest.raises(ApiError, match="several models"):
-        fleet.client.get_call("p", "review")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the former model can have the call")
-def test_call_with_an_id_does_not_need_the_former_model_of_its_alias(fleet):
-    timeout_setting = "[gateway]\noutcome_timeout_s = 5\n"
-    fleet.start(ALIASES + timeout_setting)
-    fleet.reload(REPOINTED_ALIASES + timeout_setting).check_returncode()
-    with pause_cells(fleet, "large"):
-        assert fleet.send_chat("agent", headers={"X-Call-Id": "new"}).status_code == 200
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any model can have a part")
-def test_read_without_a_model_needs_only_the_cell_of_its_program(fleet):
-    fleet.start(ALIASES + "[gateway]\noutcome_timeout_s = 5\n")
-    fleet.client.run_call("p", "c0", build_call("large"))
-    with pause_cells(fleet, "small"):
-        assert fleet.http.get("/v1/programs/p").status_code == 200
-
-
-def test_finished_program_stays_finished_after_its_model_retires(fleet):
-    fleet.start(ALIASES)
-    result = submit_call(fleet, "p", "c0").raise_for_status().json()
-    fleet.client.finish_program("p")
-    assert fleet.reload(RETIRED).returncode == 0
-    assert get_error_code(submit_call(fleet, "p", "c1")) == "program_finished"
-    chat_response = fleet.send_chat("agent", headers={"X-Program-Id": "p"})
-    assert get_error_code(chat_response) == "program_finished"
-    assert submit_call(fleet, "p", "c0").json() == result
-
-
-def test_call_without_model_finds_its_parent_in_either_model(fleet):
-    fleet.start()
-    for model in fleet.servers:
-        submit_call(fleet, "p", f"{model}-0", model).raise_for_status()
-    for model in fleet.servers:
-        response = submit_call(fleet, "p", f"{model}-1", None, parent=f"{model}-0")
-        assert response.raise_for_status().json()["model"] == model
-    response = submit_call(fleet, "p", "orphan", None, parent="absent")
-    assert get_error_code(response) == "unknown_dependency"
-
-
-@pytest.mark.parametrize(("method", "suffix"), [("GET", ""), ("POST", "/cancel")])
-def test_paused_model_does_not_hide_an_ambiguous_call_id(fleet, method, suffix):
-    fleet.start()
-    for name, server in fleet.servers.items():
-        server.token_limit = 0
-        fleet.client.submit_call("p", "c", build_call(name))
-    with ThreadPoolExecutor() as executor:
-        with pause_cells(fleet, "large"):
-            response = executor.submit(
-                fleet.http.request, method, f"/v1/programs/p/calls/c{suffix}"
-            )
-            wait([response], timeout=1.5)
-        assert get_error_code(response.result()) == "model_required"
-    assert fleet.http.get("/v1/programs/p/calls/c?model=small").status_code == 202
-
-
-def test_references_to_equal_call_ids_resolve_in_their_own_models(fleet):
-    def create_response(model, call_id, items, **fields):
-        body = {"model": model, "input": items, "max_output_tokens": 5} | fields
-        headers = {"X-Program-Id": "p", "X-Call-Id": call_id}
-        response = fleet.http.post("/v1/responses", json=body, headers=headers)
-        return response.raise_for_status().json()["output"][0]
-
-    fleet.start()
-    outputs = [
-        create_response(model, "draft", "task", max_output_tokens=token_count)
-        for model, token_count in (("large", 2), ("small", 3))
-    ]
-    items = [item for output in outputs for item in (*build_messages(), {"id": output["id"]})]
-    create_response("large", "judge", items + build_messages())
-    texts = [message["content"] for message in fleet.servers["large"].requests[-1]["messages"]]
-    assert texts[1::2] == [output["content"][0]["text"] for output in outputs]
-    assert texts[1] != texts[3]
+    fleet.http.base_url = f"http://{paused['address']}"
+    assert get_model(fleet.submit_call("p", "c1", "small", parent="c0")) == "small"

@@ -22,7 +22,7 @@ def list_model_names(cluster):
 
 
 def list_configured_models(cluster):
-    return list(load_config(cluster.config_path).group_cells_by_model())
+    return load_config(cluster.config_path).list_model_names()
 
 
 def test_no_store_is_deleted_while_the_slot_map_has_its_cell(start_cluster, monkeypatch):
@@ -36,7 +36,7 @@ def test_no_store_is_deleted_while_the_slot_map_has_its_cell(start_cluster, monk
     assert list_statuses(cluster.url, program_ids) == {200}
 
 
-def test_model_added_while_a_resize_plans_its_sizes_keeps_its_cell(
+def test_model_added_while_a_resize_plans_its_sizes_gets_engines(
     start_cluster, tmp_path, monkeypatch
 ):
     cluster = start_cluster(*ARGUMENTS, "--config", write_settings(tmp_path, "[models.large]"))
@@ -48,9 +48,9 @@ def test_model_added_while_a_resize_plans_its_sizes_keeps_its_cell(
         return plan_cell_sizes(*arguments)
 
     monkeypatch.setattr(local_resize, "plan_cell_sizes", add_model_and_plan)
-    resize_local_cluster(cluster.data_dir, "large", 2, None, None, None)
-    models = get_status(cluster.url)["models"]
-    assert {model["name"]: model["cells"] for model in models} == {"large": [0, 2], "small": [1]}
+    resize_local_cluster(cluster.data_dir, None, 2, None, None, None)
+    sizes = read_identity(cluster.data_dir).cell_sizes
+    assert [list(size.model_engine_counts) for size in sizes] == [["large", "small"]] * 2
 
 
 def test_rejected_size_never_reaches_the_identity(start_cluster):
@@ -81,16 +81,14 @@ def test_interrupted_resize_ends_after_a_model_was_added(
         *PLAS, "up", "--port=0", "--data-dir", cluster.data_dir, "--config", path, *ARGUMENTS
     )
     wait_until(lambda: cluster.read_processes())
-    resize_cluster(cluster.data_dir, "--model", "large", "--shards", 2)
+    resize_cluster(cluster.data_dir, "--shards", 2)
     cluster.url = read_process_list(cluster.data_dir).url
     wait_until(lambda: list_model_names(cluster) == ["large", "small"])
     wait_until(lambda: list_statuses(cluster.url, program_ids) == {200})
     run_plas("backup", "--data-dir", cluster.data_dir, tmp_path / "backup").check_returncode()
 
 
-def test_model_added_and_removed_during_a_resize_keeps_its_cell(
-    start_cluster, tmp_path, monkeypatch
-):
+def test_model_added_and_removed_during_a_resize_is_retired(start_cluster, tmp_path, monkeypatch):
     cluster = start_cluster(*ARGUMENTS, "--config", write_settings(tmp_path, "[models.large]"))
     finish_resize = resize.Coordinator._finish_resize
 

@@ -1,10 +1,8 @@
 """A restored cluster starts with the settings file of the cluster that it replaces."""
 
-import pytest
-
 from plas.deploy.data_directory import CellSize, Identity, read_identity
 from plas.deploy.local_models import ModelOptions, assign_models
-from plas.runtime.config import ConfigError, ModelSettings
+from plas.runtime.config import ModelSettings
 from tests.operations.helpers import AUTH_TABLE, run_plas, write_settings
 
 
@@ -29,13 +27,12 @@ def test_table_of_a_model_that_was_added_and_retired_since_the_backup(start_clus
     assert start_cluster(*arguments, "--data-dir", copy_dir).url
     run_plas("reload", "--data-dir", copy_dir).check_returncode()
     write_settings(tmp_path, "[models.large]\n[models.misspelled]\nretired = true\n")
-    assert "which no cell has" in run_plas("reload", "--data-dir", copy_dir).stderr
+    assert "has never served" in run_plas("reload", "--data-dir", copy_dir).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=ConfigError, reason="the backup does not name its model")
 def test_table_of_the_retired_model_of_an_earlier_release():
     cell = CellSize("sqlite", 1, 1, 1)
     identity = Identity(1, 1, "sqlite", "", "", cell_sizes=[cell], is_restored=True)
     listed = {"old": ModelSettings(retired=True), "new": ModelSettings()}
     assign_models(identity, ModelOptions(["url"], None, listed, {"url": ["new"]}), is_new=False)
-    assert cell.model != "new"
+    assert identity.served_models == []  # The running cluster reports the stored model.

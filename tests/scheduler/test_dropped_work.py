@@ -39,7 +39,7 @@ def test_call_survives_an_absence_of_its_gateway_beyond_the_retry_window(build_h
 def test_running_call_survives_the_retirement_of_its_model(harness):
     harness.submit("c0")
     table = ModelTable(1, (ModelEntry(harness.host.spec.model, is_retired=True),))
-    harness.shard.apply_model_table(table, 0, harness.now)
+    harness.shard.apply_model_table(table, harness.now)
     assert harness.get_call("c0").status != "cancelled"
 
 

@@ -41,7 +41,7 @@ def test_engine_of_another_model_never_replaces_the_stored_one(build_harness):
     other_host = harness.add_host(model="b")
     harness.submit("for-a")
     harness.advance(60, other_host)
-    harness.shard.apply_model_table(ModelTable(), 0, harness.now)
+    harness.shard.apply_model_table(ModelTable(), harness.now)
     assert (harness.get_call("for-a").status, harness.get_stats().model) == ("waiting", "a")
 
 
@@ -52,7 +52,7 @@ def test_model_changes_with_the_model_table(build_harness):
     harness.host.complete_next()
     harness.submit("for-a")
     harness.submit("follow-up", parent="for-a")
-    harness.shard.apply_model_table(ModelTable(1, (ModelEntry("b"),)), 0, harness.now)
+    harness.shard.apply_model_table(ModelTable(1, (ModelEntry("b"),)), harness.now)
     harness.advance(1, harness.host, other_host)
     assert "model has changed" in harness.get_call("for-a").error
     harness.submit("for-b")

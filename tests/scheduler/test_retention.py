@@ -5,7 +5,6 @@ import random
 import pytest
 
 from plas.protocol import calls
-from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.settings import Limits
 from plas.scheduler.core.commits import encode_record
 from plas.scheduler.log.records import CommitRecord, ShardRecord
@@ -124,23 +123,6 @@ def test_takeover_keeps_the_eviction_order(build_harness):
     harness.restart()
     harness.advance(6, harness.host)
     assert [program.program_id for program in harness.shard.programs.live.values()] == ["a"]
-
-
-@pytest.mark.parametrize("idle_timeout_s", [1000, 5])
-def test_active_programs_part_in_a_retired_model_is_retained(build_harness, idle_timeout_s):
-    harness = build_harness(idle_timeout_s=idle_timeout_s)
-
-    def submit_call(call_id, is_retired):
-        model = ModelEntry(harness.host.spec.model, is_retired=is_retired)
-        harness.shard.apply_model_table(table := ModelTable(1, (model,)), 0, harness.now)
-        return harness.submit(call_id, route_step=table.build_route("")[0])[0]
-
-    submit_call("c0", is_retired=False)
-    harness.host.complete_next()
-    for index in range(1, 5):
-        advance_with_retention(harness, RETENTION_S // 2)
-        assert submit_call(f"c{index}", is_retired=True).code == "other_model"
-    assert isinstance(submit_call("after-rollback", is_retired=False), calls.CallState)
 
 
 @pytest.mark.parametrize("idle_timeout_s", [1000, 10])

@@ -13,7 +13,7 @@ def test_new_program_waits_for_the_engines_of_a_model_that_is_served_again(
 ):
     def publish_model(version, is_retired):
         table = ModelTable(version, (ModelEntry(harness.host.spec.model, is_retired=is_retired),))
-        harness.shard.apply_model_table(table, 0, harness.now)
+        harness.shard.apply_model_table(table, harness.now)
 
     publish_model(1, is_retired=True)
     harness.host.report(EngineFailed(0))

@@ -148,7 +148,7 @@ async def _run_host(config: ClusterConfig, arguments: argparse.Namespace) -> Non
         from plas.engine.adapter.driver import ServerDriver
         from plas.engine.adapter.fleet_model import FleetModel
 
-        model = FleetModel(arguments.server_model, host.get_cell_model)
+        model = FleetModel(arguments.server_model, host.list_fleet_models)
         for index, settings in enumerate(build_server_settings(arguments)):
             spec, shard = _build_spec(arguments, index, shard_count)
             driver = ServerDriver(host, config, spec=spec, settings=settings, model=model)

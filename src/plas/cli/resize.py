@@ -32,12 +32,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--config", type=Path, metavar="FILE", help="configuration of a fleet of several machines"
     )
     for option, description in (
-        ("--cells", "cells per model"),
+        ("--cells", "number of cells"),
         ("--shards", "shards per cell (default: unchanged, or as the engines require)"),
         ("--engines", "engines per model"),
     ):
         parser.add_argument(option, type=parse_positive_int, metavar="N", help=description)
-    parser.add_argument("--model", metavar="NAME", help="resize only this model (default: each)")
+    parser.add_argument(
+        "--model", metavar="NAME", help="the model to which --engines applies (default: each)"
+    )
     parser.add_argument(
         "--store", choices=("sqlite", "postgres"), help="move to cells with this kind of store"
     )
@@ -47,6 +49,8 @@ def run(arguments: argparse.Namespace) -> int:
     configure_logging("info")
     size = (arguments.model, arguments.cells, arguments.shards, arguments.engines, arguments.store)
     if arguments.config is None:
+        if arguments.model and (arguments.cells or arguments.shards or not arguments.engines):
+            raise ConfigError("--model applies only to --engines; all models share the shards")
         moved_count = resize_local_cluster(arguments.data_dir, *size)
     elif any(size):
         raise ConfigError(

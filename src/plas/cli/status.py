@@ -102,6 +102,9 @@ def iterate_problems(status: dict[str, Any]) -> Iterator[str]:
                 f"cell {cell} has {len(rows)} shards, but engines for only {count}; add engines, "
                 "or remove shards with `plas resize`"
             )
+    for model in _list_served_models(status):
+        if status["engine_count"] and not model["engine_count"]:
+            yield f"no engine serves the model {model['name']!r}; add one, or retire the model"
     if count := status.get("missing_engine_count"):
         hosts = Counter(status["missing_engines"]).most_common(MAX_LISTED_HOSTS)
         urls_by_host = status["missing_servers"]
@@ -126,6 +129,10 @@ def iterate_problems(status: dict[str, Any]) -> Iterator[str]:
             )
 
 
+def _list_served_models(status: dict[str, Any]) -> list[dict[str, Any]]:
+    return [model for model in status["models"] if not model["is_retired"]]
+
+
 def format_status(url: str, status: dict[str, Any]) -> str:
     bound_s = status["worst_case_bound_s"]
     summary = (
@@ -138,6 +145,12 @@ def format_status(url: str, status: dict[str, Any]) -> str:
         "Programs  {live_program_count:,} live\n"
         "Calls     {running_call_count:,} on engines, {waiting_call_count:,} waiting"
     ).format(url=url, bound=f"{math.ceil(bound_s):,} s" if bound_s else "none", **status)
+    if len(models := _list_served_models(status)) > 1:
+        line_format = (
+            "\nModel     {name}: {engine_count:,} engines, {running_call_count:,} calls on "
+            "engines, {waiting_call_count:,} waiting"
+        )
+        summary += "".join(map(line_format.format_map, models))
     if not status["shards"]:
         return summary
     rows = [list(SHARD_COLUMNS.values())] + [

@@ -37,7 +37,13 @@ from plas.deploy.data_directory import (
 )
 from plas.deploy.external_cells import add_restored_cells, adopt_stored_cells
 from plas.deploy.launcher import ClusterDescription, run_cluster
-from plas.deploy.local_models import ModelOptions, assign_models, check_server_resize, group_servers
+from plas.deploy.local_models import (
+    ModelOptions,
+    adopt_cell_models,
+    assign_models,
+    check_server_resize,
+    group_servers,
+)
 from plas.deploy.policies import check_policy_settings
 from plas.deploy.reload_status import SizeRequest
 from plas.deploy.server_models import ServerModels
@@ -135,7 +141,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     if arguments.server_url:
         if (arguments.engine_hosts or 1) > 1 or (arguments.cells or 1) > 1:
-            raise ConfigError("--server-url allows only one engine host and one cell per model")
+            raise ConfigError("--server-url allows only one cell, and one engine host per model")
         arguments.engines, arguments.engine_hosts = len(arguments.server_url), 1
     data_dir = arguments.data_dir.absolute()
     servers = ServerModels(arguments.server_url, os.environ.get(API_KEY_VARIABLE))
@@ -249,6 +255,7 @@ def resolve_identity(
         operator_key=secrets.token_hex(16),
         is_new=True,
     )
+    adopt_cell_models(identity)
     if size_request is not None:
         if identity.cell_sizes != size_request.previous_sizes:
             raise ConfigError("a reload has changed the cells; run `plas resize` again")
@@ -259,14 +266,13 @@ def resolve_identity(
         CellSize(identity.store_kind, identity.shard_count, 0, 0)
         for _ in range(identity.cell_count)
     ]
-    sizes = [size for size in identity.cell_sizes if size.shard_count]
-    # A backup lacks the cells of a new model that the fleet had not published yet.
-    active = [size for size in sizes if not size.is_model_retired] or sizes
+    active = [size for size in identity.cell_sizes if size.shard_count]
     if arguments.engines != identity.engines_option:
         identity.engines_option = arguments.engines
         for position, size in enumerate(active):
             engine_count = split_evenly(arguments.engines, len(active), position)
             size.engine_count = size.target_engine_count = engine_count
+            size.model_engine_counts = {}
     for option, value, initial_value, stored_value in (
         ("--cells", arguments.cells, identity.cell_count, len(active)),
         ("--shards", arguments.shards, identity.shard_count, active[0].shard_count),
@@ -300,6 +306,7 @@ def build_config(
         initial_cell_count=identity.cell_count,
         secret=identity.secret,
         fleet_id=identity.fleet_id,
+        model=next(iter(identity.served_models), ""),
         accepts_any_model_name=identity.accepts_any_name,
         time_scale=arguments.time_scale,
         retention_s=arguments.retention_s,
@@ -319,11 +326,10 @@ def build_topology(
     arguments: argparse.Namespace, data_dir: Path, identity: Identity, config: ClusterConfig
 ) -> Topology:
     sizes = [size for size in identity.cell_sizes if size.engine_count or size.shard_count]
-    served_sizes = [size for size in sizes if not size.is_model_retired]
-    engine_count, cell_count = sum(size.engine_count for size in served_sizes), len(sizes)
+    engine_count, cell_count = sum(size.engine_count for size in sizes), len(sizes)
     total_shard_count = sum(size.shard_count or 1 for size in sizes)
     for description, count in (
-        ("the number of shards", sum(size.shard_count or 1 for size in served_sizes)),
+        ("the number of shards", total_shard_count),
         ("--engine-hosts", arguments.engine_hosts or 1),
     ):
         if max(engine_count, arguments.engines) < count:

@@ -17,14 +17,13 @@ from plas.client.connection import parse_endpoint
 from plas.client.errors import ApiError
 from plas.client.models import Call, CallRequest, ClusterInfo, Program, ResultPage
 from plas.client.router import Router
-from plas.client.submissions import CallModels, OpenSubmissions
+from plas.client.submissions import OpenSubmissions
 from plas.protocol.multiplex import CompressedSpan
 
 DEFAULT_URL = "http://127.0.0.1:8000"
 POLL_WAIT_S = 30.0
 MIN_ADMISSION_POLL_INTERVAL_S = 0.05
 MAX_ADMISSION_POLL_INTERVAL_S = 1.0
-UNADMITTED_STATUSES = (400, 404, 413, 429)
 MISSING_DEPENDENCY_CODES = ("unknown_dependency", "model_not_found")
 """A call without a model has none until its program has an admitted call."""
 
@@ -51,7 +50,8 @@ class AsyncClient:
     variable `PLAS_API_KEY`. `tenant` applies only while authentication is off. A request raises
     `UnavailableError` after an outage of `retry_timeout_s`, which its `wait_s` does not count in.
 
-    `model` is the default of `CallRequest.model`, and keeps all other requests to that model.
+    `model` is the default of `CallRequest.model`. With it, the client finishes or deletes only a
+    program that has used no other model.
     """
 
     def __init__(
@@ -73,8 +73,6 @@ class AsyncClient:
         self._router = Router(endpoints, api_key, tls_context, retry_timeout_s)
         self._encoder = CallEncoder()
         self._open_submissions = OpenSubmissions()
-        self._call_models = CallModels()
-        self._model = model
         self._tenant = tenant or ""
         self._model_query = "" if model is None else f"model={_quote_id(model)}"
 
@@ -97,7 +95,7 @@ class AsyncClient:
     def with_model(self, model: str) -> Self:
         """Return a client for `model` that shares this client's connections."""
         client = copy.copy(self)
-        client._model, client._model_query = model, f"model={_quote_id(model)}"
+        client._model_query = f"model={_quote_id(model)}"
         return client
 
     async def submit_call(
@@ -110,8 +108,6 @@ class AsyncClient:
         except (TypeError, ValueError, RecursionError) as error:
             raise _build_encoding_error("request", error) from error
         submissions, tenant = self._open_submissions, self._tenant
-        model = request.model or self._model or None
-        self._call_models.record_model((tenant, program_id, call_id), model)
         earlier_dependencies = {
             dependency_id: futures
             for dependency_id in (request.parent, *(request.depends_on or ()))
@@ -124,13 +120,10 @@ class AsyncClient:
                 return _decode_call(await send())
             except ApiError as error:
                 if not earlier_dependencies or error.code not in MISSING_DEPENDENCY_CODES:
-                    if model is None and error.status in UNADMITTED_STATUSES:
-                        self._call_models.remove_unnamed_submission((tenant, program_id, call_id))
                     raise
             # The call has overtaken a dependency that was resubmitted or redirected.
-            client = self.with_model(request.model) if request.model else self
             for dependency_id, futures in earlier_dependencies.items():
-                await client._wait_for_admission(program_id, dependency_id, futures)
+                await self._wait_for_admission(program_id, dependency_id, futures)
             return _decode_call(await send())
 
     async def _wait_for_admission(
@@ -157,7 +150,7 @@ class AsyncClient:
 
     async def get_call(self, program_id: str, call_id: str, wait_s: float = 0.0) -> Call:
         path = f"/calls/{_quote_id(call_id)}?wait_s={wait_s:g}"
-        return await self._request_call("GET", program_id, call_id, path, wait_s)
+        return _decode_call(await self._request("GET", program_id, path, wait_s=wait_s))
 
     async def wait_for_call(self, program_id: str, call_id: str) -> Call:
         """Return an admitted call once it is final."""
@@ -168,7 +161,7 @@ class AsyncClient:
     async def cancel_call(self, program_id: str, call_id: str) -> Call:
         """Cancel a call and its dependents. A call that is already final does not change."""
         path = f"/calls/{_quote_id(call_id)}/cancel"
-        return await self._request_call("POST", program_id, call_id, path)
+        return _decode_call(await self._request("POST", program_id, path))
 
     async def get_results(self, program_id: str, after: int = 0, wait_s: float = 0.0) -> list[Call]:
         """Return one page of the final calls whose sequence number exceeds `after`, in order."""
@@ -193,20 +186,6 @@ class AsyncClient:
 
     async def get_cluster(self) -> ClusterInfo:
         return await self._router.get_cluster()
-
-    async def _request_call(
-        self, method: str, program_id: str, call_id: str, path: str, wait_s: float = 0.0
-    ) -> Call:
-        """Without a model, ask first the one to which this client has submitted the call."""
-        model = self._call_models.get_model((self._tenant, program_id, call_id))
-        if model and self._model is None:
-            try:
-                client = self.with_model(model)
-                return await client._request_call(method, program_id, call_id, path, wait_s)
-            except ApiError as error:
-                if error.status not in (400, 404):  # The submission can have been rejected.
-                    raise
-        return _decode_call(await self._request(method, program_id, path, wait_s=wait_s))
 
     async def _request(
         self,

@@ -110,5 +110,5 @@ class ClusterInfo(msgspec.Struct):
     auth_enabled: bool = False
     cells: list[Cell] = []
     slot_map: SlotMap | None = None
-    """None until the fleet's first resize or second model."""
+    """None until the fleet's first resize."""
     fleet_tag: str = ""

@@ -47,10 +47,7 @@ def fit_cell_sizes(sizes: list[CellSize], slot_map: SlotMap) -> list[CellSize]:
     for cell, size in enumerate(sizes):
         shard_count = slot_map.get_shard_count(cell)
         count = max(size.engine_count, shard_count) if shard_count else 0
-        target_count = 0 if size.is_model_retired else count
         fitted.append(
-            replace(
-                size, shard_count=shard_count, engine_count=count, target_engine_count=target_count
-            )
+            replace(size, shard_count=shard_count, engine_count=count, target_engine_count=count)
         )
     return fitted

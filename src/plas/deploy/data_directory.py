@@ -53,9 +53,11 @@ class CellSize(msgspec.Struct):
     """The cell's processes run as long as this is above 0."""
     target_engine_count: int
     """The engine count once the current resize has ended."""
+    model_engine_counts: dict[str, int] = {}
+    """The proportions in which the served models share the simulated engines."""
     model: str = ""
-    """Empty until it is known."""
     is_model_retired: bool = False
+    """This field and the previous one are set only by releases 0.3.0 and 0.4.0."""
 
 
 class Identity(msgspec.Struct):
@@ -85,8 +87,9 @@ class Identity(msgspec.Struct):
     """True from `plas restore` until the next start."""
     is_new: bool = False
     """True until the first start has initialized the stores."""
-    absent_models: list[str] = []
-    """The retired models of the settings that the restored backup had no cell for."""
+    served_models: list[str] = []
+    """Empty until the first model is known."""
+    retired_models: list[str] = []
 
 
 def write_json(path: Path, value: object, *, sync: bool = False) -> None:

@@ -13,6 +13,7 @@ from plas.admin.claims import find_latest_map
 from plas.admin.stores import STORE_TIMEOUT_S
 from plas.deploy.backup_plan import fit_cell_sizes
 from plas.deploy.data_directory import CellSize, Identity
+from plas.protocol.models import ModelTable
 from plas.protocol.slots import CellEntry, SlotMap, build_initial_map
 from plas.runtime.config import ConfigError
 from plas.store.interface import StorePermanentError, StoreUnavailableError
@@ -35,11 +36,13 @@ def adopt_stored_cells(identity: Identity, store_url: str) -> bool:
         logger.warning("%s; assuming that it has the initial cells", error)
         return False
     latest = find_latest_map(slot_maps) if slot_maps else None
-    if latest is None or latest.cells.keys() == set(range(latest.initial_cell_count)):
+    if latest is None:
         return False
+    has_other_models = _add_stored_models(identity, latest.model_table)
+    if latest.cells.keys() == set(range(latest.initial_cell_count)):
+        return has_other_models
     identity.cell_count = latest.initial_cell_count
     identity.shard_count = latest.initial_shard_count
-    identity.accepts_any_name = not latest.model_table.needs_routes()
     identity.cell_sizes, identity.engines_option = _build_cell_sizes(latest), 0
     return True
 
@@ -62,16 +65,24 @@ def add_restored_cells(identity: Identity, store_url: str) -> bool:
     cells = (latest.cells.keys() & slot_maps.keys()) - running
     sizes += stored_sizes[len(sizes) : max(cells, default=-1) + 1]
     for cell in cells:
-        stored_sizes[cell].model = stored_sizes[cell].model or sizes[cell].model
         sizes[cell] = stored_sizes[cell]
-    return bool(cells)
+    return _add_stored_models(identity, latest.model_table) or bool(cells)
+
+
+def _add_stored_models(identity: Identity, table: ModelTable) -> bool:
+    """Return whether `identity` has lacked a model of `table`, which it would have to retire."""
+    known_names = {"", *identity.served_models, *identity.retired_models}
+    models = [model for model in table.models if model.name not in known_names]
+    if models and not identity.served_models:
+        identity.accepts_any_name = any(model.accepts_any_name for model in models)
+    for model in models:
+        (identity.retired_models if model.is_retired else identity.served_models).append(model.name)
+    return bool(models)
 
 
 def _build_cell_sizes(slot_map: SlotMap) -> list[CellSize]:
-    models = map(slot_map.model_table.get_cell_model, range(max(slot_map.cells) + 1))
-    sizes = [CellSize("url", 0, 0, 0, model.name, model.is_retired) for model in models]
-    sizes += sizes[:1] * (slot_map.initial_cell_count - len(sizes))
-    return fit_cell_sizes(sizes, slot_map)
+    cell_count = max(max(slot_map.cells) + 1, slot_map.initial_cell_count)
+    return fit_cell_sizes([CellSize("url", 0, 0, 0)] * cell_count, slot_map)
 
 
 def _read_slot_maps(store_url: str, cells: Iterable[int], timeout_s: float) -> dict[int, SlotMap]:

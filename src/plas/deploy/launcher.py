@@ -264,13 +264,12 @@ class Launcher:
     def _record_stored_model(self, name: str) -> None:
         """The cluster has named its first model, which the data directory does not."""
         identity = read_json(self._data_dir / IDENTITY_FILE, Identity)
-        for size in identity.cell_sizes:
-            size.model = name
+        identity.served_models = [name]
         write_json(self._data_dir / IDENTITY_FILE, identity, sync=True)
         self._apply_changes(self._settings)
 
     def _has_named_models(self) -> bool:
-        return "" not in self._config.group_cells_by_model()
+        return bool(self._config.model)
 
     def _has_configured_models(self, client: httpx.Client) -> bool:
         urls = self._plan.gateway_urls
@@ -319,8 +318,7 @@ class Launcher:
             )
             if not errors and self._has_named_models() and not self._has_configured_models(client):
                 errors.append(
-                    "not every gateway has the new models; they apply once the first cell can "
-                    "commit and no resize is in progress"
+                    "not every gateway has the new models; they apply once the first cell commits"
                 )
                 return False
             return None not in errors_by_name.values()

@@ -1,15 +1,12 @@
-"""Gives each model of `plas up` its own cells, and each server to the cells of its model."""
+"""Decides which models `plas up` serves, and which engines each of them gets."""
 
 import dataclasses
 import logging
 from collections.abc import Mapping
 
-from msgspec.structs import replace
-
 from plas.deploy.data_directory import CellSize, Identity
 from plas.deploy.topology import split_evenly
 from plas.protocol.engines import SIMULATED_MODEL
-from plas.protocol.routing import choose_shard_count
 from plas.runtime.config import ConfigError, ModelSettings
 
 SERVER_SIZE_ERROR = "with --server-url, the number of cells and engines cannot change"
@@ -28,41 +25,46 @@ class ModelOptions:
     """By URL, for the servers that have answered."""
 
 
+def adopt_cell_models(identity: Identity) -> None:
+    """Move the model that release 0.3.0 or 0.4.0 has recorded in each cell to `identity`."""
+    names = sorted({cell.model for cell in identity.cell_sizes if cell.engine_count} - {""})
+    if len(names) > 1:
+        raise ConfigError(f"the models {names} have separate cells, which must be migrated first")
+    identity.served_models = names or identity.served_models
+    for cell in identity.cell_sizes:
+        if cell.model:
+            cell.model_engine_counts = {cell.model: cell.target_engine_count or cell.engine_count}
+        cell.model, cell.is_model_retired = "", False
+
+
 def assign_models(
     identity: Identity, options: ModelOptions, is_new: bool
 ) -> dict[str, ModelSettings]:
-    """Update the cells and `server_models` of `identity`, and return the `models` table.
+    """Update the models and the engine counts of `identity`, and return the `models` table.
 
-    A directory of an earlier release does not record its model. Its cells keep the name "" until
-    the running cluster has reported the stored one.
+    A directory of release 0.1.0 or 0.2.0 does not record its model. Its `served_models` stays empty
+    until the running cluster has reported the stored one.
     """
-    cells, options = identity.cell_sizes, _omit_absent_models(identity, options)
     identity.accepts_any_name &= not is_new
-    if options.server_urls:
-        _check_server_cells(cells)
-    previous_names = [
-        *dict.fromkeys(c.model for c in cells if c.shard_count and not c.is_model_retired)
-    ]
+    previous_names = identity.served_models
     real_names = {*identity.real_models, *identity.server_models.values()}
     identity.server_models = _select_server_models(identity, options)
     unidentified_urls = [url for url in options.server_urls if url not in identity.server_models]
     names = _list_served_names(identity, options)
-    is_unnamed = previous_names == [""]
-    if is_unnamed and not (options.server_model or (is_new and names)):
-        _size_cells(identity, options)
+    if not (previous_names or options.server_model or (is_new and names)):
+        _size_cells(identity, options.server_urls)
         _allow_any_name(identity, options.server_urls, unidentified_urls)
         return {}
-    is_replacement = is_unnamed or not set(previous_names).intersection(names)
-    is_stated = options.server_model or options.listed_models
-    is_replaceable = is_stated or previous_names in ([""], [SIMULATED_MODEL])
-    is_only_model = len({cell.model for cell in cells}) == 1
-    if is_replacement and not (names and is_replaceable):
-        _report_missing_models(previous_names, names, options)
-        identity.server_models, names = {}, previous_names
-    elif is_replacement and is_only_model and cells[0].model not in options.listed_models:
-        identity.accepts_any_name = False
-        for cell in cells:
-            cell.model = names[0]
+    known_names = [*previous_names, *identity.retired_models]
+    if previous_names and not identity.is_restored:  # A backup can precede a retired model.
+        _check_retired_names({*known_names, *names, *identity.server_models.values()}, options)
+    if set(previous_names).isdisjoint(names):
+        is_stated = options.server_model or options.listed_models
+        if not (names and (is_stated or previous_names in ([], [SIMULATED_MODEL]))):
+            _report_missing_models(previous_names, names, options)
+            identity.server_models, names = {}, previous_names
+        elif len(known_names) <= 1 and options.listed_models.keys().isdisjoint(known_names):
+            identity.accepts_any_name, known_names = False, []  # It is replaced, and not retired.
     if options.server_urls:
         real_names.update(names)
     identity.real_models = sorted(real_names - {SIMULATED_MODEL})
@@ -71,27 +73,27 @@ def assign_models(
             f"real servers have served the models {misused} of the data directory, and simulated "
             "engines would complete their calls with random text; pass --server-url"
         )
-    _add_cells(identity, names, is_new)
-    for cell in cells:
-        cell.is_model_retired = cell.model not in names
-    _size_cells(identity, options)
-    models = dict(options.listed_models)
-    retired_names = (cell.model for cell in cells if cell.is_model_retired and cell.shard_count)
-    models |= dict.fromkeys(retired_names, ModelSettings(retired=True))
-    if len(names) == 1 and names[0] not in models:
+    all_names = dict.fromkeys((*known_names, *names, *options.listed_models))
+    identity.served_models = [name for name in all_names if name in names]
+    identity.retired_models = [name for name in all_names if name not in names]
+    _size_cells(identity, options.server_urls)
+    if len(names) == 1 and names[0] not in options.listed_models:
         _allow_any_name(identity, options.server_urls, unidentified_urls)
     else:
         identity.accepts_any_name = False
-    return models
+    return (
+        dict.fromkeys(identity.served_models[1:], ModelSettings())
+        | dict(options.listed_models)
+        | dict.fromkeys(identity.retired_models, ModelSettings(retired=True))
+    )
 
 
 def group_servers(identity: Identity, urls: list[str]) -> dict[str, list[str]]:
     """Return each served model's servers. Those of no known model wait in the first one's host."""
-    served_names = [c.model for c in identity.cell_sizes if not c.is_model_retired]
-    retired_names = {cell.model for cell in identity.cell_sizes}.difference(served_names)
+    served_names = identity.served_models or [""]
     urls_by_model: dict[str, list[str]] = {name: [] for name in served_names}
     for url in urls:
-        if (name := identity.server_models.get(url)) not in retired_names:
+        if (name := identity.server_models.get(url)) not in identity.retired_models:
             urls_by_model[name if name in urls_by_model else served_names[0]].append(url)
     return urls_by_model
 
@@ -100,18 +102,6 @@ def check_server_resize(previous: list[CellSize], planned: list[CellSize]) -> No
     """Raise `ConfigError` if a resize changes the number of engines, which are real servers."""
     if len({sum(cell.target_engine_count for cell in cells) for cells in (previous, planned)}) > 1:
         raise ConfigError(SERVER_SIZE_ERROR)
-
-
-def _omit_absent_models(identity: Identity, options: ModelOptions) -> ModelOptions:
-    """Ignore the table of each model that was both added and retired after a restored backup."""
-    stored_names = {cell.model for cell in identity.cell_sizes if cell.shard_count}
-    listed = options.listed_models
-    names = {name for name, model in listed.items() if model.retired} - stored_names
-    if identity.is_restored and "" not in stored_names:  # An unnamed cell can have any of them.
-        identity.absent_models = sorted(names)
-    names.intersection_update(identity.absent_models)
-    models = {name: model for name, model in listed.items() if name not in names}
-    return dataclasses.replace(options, listed_models=models)
 
 
 def _allow_any_name(identity: Identity, urls: list[str], unidentified_urls: list[str]) -> None:
@@ -125,15 +115,9 @@ def _allow_any_name(identity: Identity, urls: list[str], unidentified_urls: list
         )
 
 
-def _check_server_cells(cells: list[CellSize]) -> None:
-    names = [cell.model for cell in cells if cell.shard_count]
-    if len(set(names)) < len(names):
-        raise ConfigError(SERVER_SIZE_ERROR)
-
-
 def _select_server_models(identity: Identity, options: ModelOptions) -> dict[str, str]:
     """A server that does not answer keeps its model, so that an outage retires none."""
-    known_names = {*options.listed_models, *(cell.model for cell in identity.cell_sizes)}
+    known_names = {*options.listed_models, *identity.served_models, *identity.retired_models}
     server_models = {}
     for url in options.server_urls:
         previous_name = identity.server_models.get(url)
@@ -150,22 +134,26 @@ def _select_server_models(identity: Identity, options: ModelOptions) -> dict[str
 
 def _list_served_names(identity: Identity, options: ModelOptions) -> list[str]:
     listed_names = [name for name, model in options.listed_models.items() if not model.retired]
-    cells = [cell for cell in identity.cell_sizes if cell.model]
     names = [*identity.server_models.values(), *listed_names]
     if not options.server_urls:
         names = names or [options.server_model or SIMULATED_MODEL]
     elif any(url not in identity.server_models for url in options.server_urls):
         # A server that has never answered can have any of them.
-        names += (c.model for c in cells if not c.is_model_retired and c.model != SIMULATED_MODEL)
+        names += (name for name in identity.served_models if name != SIMULATED_MODEL)
     else:
-        known_names = {*identity.server_models.values(), *(cell.model for cell in cells)}
-        if unknown_names := sorted(options.listed_models.keys() - known_names):
+        known_names = {*identity.server_models.values(), *identity.served_models}
+        if unknown_names := sorted(set(listed_names) - known_names - set(identity.retired_models)):
             raise ConfigError(
                 f"[models] lists {unknown_names}, but the servers report "
                 f"{sorted(set(identity.server_models.values()))}; other names go in `aliases`"
             )
     retired_names = options.listed_models.keys() - listed_names
     return [name for name in dict.fromkeys(names) if name not in retired_names]
+
+
+def _check_retired_names(known_names: set[str], options: ModelOptions) -> None:
+    if unknown_names := sorted(options.listed_models.keys() - known_names):
+        raise ConfigError(f"[models] retires {unknown_names}, which the cluster has never served")
 
 
 def _report_missing_models(previous: list[str], names: list[str], options: ModelOptions) -> None:
@@ -179,36 +167,39 @@ def _report_missing_models(previous: list[str], names: list[str], options: Model
         logger.warning(message)
 
 
-def _add_cells(identity: Identity, names: list[str], is_new: bool) -> None:
-    """Each new model gets cells like those of the first one that was served until now."""
-    cells = identity.cell_sizes
-    active_cells = [cell for cell in cells if cell.shard_count]
-    first_name = min(active_cells, key=lambda cell: cell.is_model_retired).model
-    templates = [cell for cell in active_cells if cell.model == first_name]
-    for name in names:
-        if all(cell.model != name for cell in active_cells):
-            cells += (replace(template, model=name) for template in templates)
-            if server_count := [*identity.server_models.values()].count(name):
-                cells[-1].shard_count = choose_shard_count(server_count)
-    if is_new:
-        for index, cell in enumerate(cells):
-            _set_engine_count(cell, split_evenly(identity.engines_option, len(cells), index))
-
-
-def _size_cells(identity: Identity, options: ModelOptions) -> None:
-    urls_by_model = group_servers(identity, options.server_urls)
+def _size_cells(identity: Identity, server_urls: list[str]) -> None:
+    if server_urls:
+        _size_server_cell(identity, sum(map(len, group_servers(identity, server_urls).values())))
+        return
     for cell in identity.cell_sizes:
-        if cell.shard_count and (options.server_urls or cell.is_model_retired):
-            _set_engine_count(cell, len(urls_by_model.get(cell.model, ())))
-            if 0 < cell.target_engine_count < cell.shard_count:
-                raise ConfigError(
-                    f"model {cell.model!r} has {cell.target_engine_count} servers for "
-                    f"{cell.shard_count} shards; lower --shards, with `plas resize` if it has data"
-                )
-        elif cell.shard_count and not cell.target_engine_count:  # Its model is served again.
-            _set_engine_count(cell, cell.shard_count)
+        if cell.engine_count and cell.model_engine_counts.keys() != set(identity.served_models):
+            _divide_engines(cell, identity.served_models)
 
 
-def _set_engine_count(cell: CellSize, engine_count: int) -> None:
-    """A cell without engines still runs, because it has results."""
-    cell.engine_count, cell.target_engine_count = max(1, engine_count), engine_count
+def _size_server_cell(identity: Identity, server_count: int) -> None:
+    cell, *other_cells = (cell for cell in identity.cell_sizes if cell.shard_count)
+    if other_cells:
+        raise ConfigError(SERVER_SIZE_ERROR)
+    if 0 < server_count < cell.shard_count:
+        raise ConfigError(
+            f"{server_count} servers are too few for {cell.shard_count} shards; lower --shards, "
+            "with `plas resize` if the directory has data"
+        )
+    # A cell without engines still runs, because it has results.
+    cell.engine_count, cell.target_engine_count = max(1, server_count), server_count
+    cell.model_engine_counts = {}
+
+
+def _divide_engines(cell: CellSize, names: list[str]) -> None:
+    """An added model gets as many engines as the first one, and a retired one loses its own."""
+    if previous := cell.model_engine_counts:
+        first_count = next(iter(previous.values()))
+        counts = {name: previous.get(name, first_count) for name in names}
+    else:
+        min_count = (cell.shard_count or 1) if len(names) > 1 else 0
+        counts = {
+            name: max(split_evenly(cell.engine_count, len(names), index), min_count)
+            for index, name in enumerate(names)
+        }
+    cell.model_engine_counts, cell.engine_count = counts, sum(counts.values())
+    cell.target_engine_count = cell.engine_count if cell.shard_count else 0

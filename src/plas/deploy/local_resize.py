@@ -3,6 +3,7 @@
 import asyncio
 import fcntl
 import logging
+from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from itertools import chain, pairwise
@@ -23,7 +24,7 @@ from plas.deploy.data_directory import (
 from plas.deploy.reload_status import find_launcher, request_sizes
 from plas.deploy.resize_connection import resize_fleet
 from plas.deploy.retired_stores import delete_stores, record_store_urls
-from plas.deploy.topology import split_evenly
+from plas.deploy.topology import split_by_weight, split_evenly
 from plas.protocol.routing import choose_shard_count
 from plas.protocol.slots import SlotMap
 from plas.runtime.children import PLAS_COMMAND
@@ -40,23 +41,29 @@ def plan_cell_sizes(
     shard_count: int | None,
     engine_count: int | None,
     store_kind: StoreKind | None,
-    model: str = "",
+    model: str | None = None,
 ) -> list[CellSize]:
-    """Return the sizes with which a resize of `model` starts. None keeps the current value.
+    """Return the sizes with which a resize starts. None keeps the current value.
 
-    A new cell always gets a new index, because an empty store under the index of an initial cell
-    would claim that cell's slots.
+    `engine_count` applies to `model`, or with None, to each model. A new cell always gets a new
+    index, because an empty store under the index of an initial cell would claim that cell's slots.
     """
-    active = [cell for cell, size in enumerate(sizes) if size.shard_count and size.model == model]
+    active = [cell for cell, size in enumerate(sizes) if size.shard_count]
     cell_count = cell_count or len(active)
-    engine_count = engine_count or sum(sizes[cell].target_engine_count for cell in active)
-    engines_per_cell = engine_count // cell_count
+    totals = _count_model_engines([sizes[cell] for cell in active])
+    if model not in (None, *totals):
+        raise ConfigError(f"--model is {model!r}, but the cluster serves {list(totals)}")
+    if engine_count:
+        totals |= dict.fromkeys([model] if model else totals, engine_count)
+    min_engine_count = min(totals.values())
+    default_count = choose_shard_count(sum(totals.values()) // cell_count)
     shard_count = shard_count or max(
-        min(sizes[active[0]].shard_count, engines_per_cell), choose_shard_count(engines_per_cell)
+        1, min(max(sizes[active[0]].shard_count, default_count), min_engine_count // cell_count)
     )
-    if engines_per_cell < shard_count:
+    if min_engine_count < cell_count * shard_count:
         raise ConfigError(
-            f"--engines ({engine_count}) is below the number of shards ({cell_count * shard_count})"
+            f"--engines ({min_engine_count}) is below the number of shards "
+            f"({cell_count * shard_count})"
         )
     store_kind = store_kind or sizes[active[0]].store_kind
     cells = [cell for cell in active if sizes[cell].store_kind == store_kind][:cell_count]
@@ -68,20 +75,23 @@ def plan_cell_sizes(
         cells.append(len(planned))
         planned.append(CellSize(store_kind, 0, 0, 0))
     for position, cell in enumerate(cells):
-        target_count = split_evenly(engine_count, cell_count, position)
-        running_count = max(target_count, planned[cell].engine_count)
-        planned[cell] = CellSize(store_kind, shard_count, running_count, target_count, model)
+        counts = {name: split_evenly(total, cell_count, position) for name, total in totals.items()}
+        target_count = sum(counts.values())
+        # The models share surplus engines, which would change the hosts of the other models.
+        running_count = target_count if model else max(target_count, planned[cell].engine_count)
+        counts.pop("", None)
+        planned[cell] = CellSize(store_kind, shard_count, running_count, target_count, counts)
     return planned
 
 
-def plan_retired_stores(sizes: list[CellSize], store_kind: StoreKind) -> list[CellSize]:
-    """Return `sizes` with the results of each retired model moving to a store of `store_kind`."""
-    planned = list(sizes)
-    for cell, size in enumerate(sizes):
-        if size.is_model_retired and size.shard_count and size.store_kind != store_kind:
-            planned[cell] = replace(size, shard_count=0)
-            planned.append(replace(size, store_kind=store_kind))
-    return planned
+def _count_model_engines(sizes: list[CellSize]) -> dict[str, int]:
+    """The only key is "" if the engines are real servers."""
+    totals: Counter[str] = Counter()
+    for size in sizes:
+        totals.update(
+            split_by_weight(size.target_engine_count, size.model_engine_counts or {"": 1})
+        )
+    return dict(totals)
 
 
 def resize_local_cluster(
@@ -92,17 +102,10 @@ def resize_local_cluster(
     engine_count: int | None,
     store_kind: StoreKind | None,
 ) -> int:
-    """Resize `model`, or with None, each served model. Return the number of moved programs."""
+    """Apply `plan_cell_sizes`, and return the number of moved programs."""
 
     def plan_sizes(sizes: list[CellSize]) -> list[CellSize]:
-        names = [*dict.fromkeys(s.model for s in sizes if s.shard_count and not s.is_model_retired)]
-        if model not in (None, *names):
-            raise ConfigError(f"--model is {model!r}, but the cluster serves {names}")
-        for name in [model] if model else names:
-            sizes = plan_cell_sizes(sizes, cell_count, shard_count, engine_count, store_kind, name)
-        if store_kind and not model:
-            sizes = plan_retired_stores(sizes, store_kind)
-        return sizes
+        return plan_cell_sizes(sizes, cell_count, shard_count, engine_count, store_kind, model)
 
     launcher = find_launcher(data_dir)
     with (data_dir / "resize.lock").open("w") as lock_file:

@@ -4,10 +4,13 @@ from collections.abc import Iterable
 from typing import Any
 
 import httpx
+import msgspec
 
 from plas.deploy.status_client import fetch_cluster_status
 from plas.deploy.topology import ClusterPlan
-from plas.runtime.config import ClusterConfig, ModelSettings
+from plas.protocol.models import ModelEntry, ModelTable
+from plas.runtime.config import ClusterConfig
+from plas.runtime.models import is_config_applied
 
 
 def is_serving(
@@ -33,7 +36,7 @@ def count_expected_engines(client: httpx.Client, plan: ClusterPlan) -> int:
 
 
 def fetch_models(client: httpx.Client, url: str) -> list[dict[str, Any]]:
-    """Return the models that the gateway at `url` routes to, or none if it does not answer."""
+    """Return the models that the gateway at `url` knows, or none if it does not answer."""
     try:
         return list(fetch_cluster_status(client, url, "local")["models"])
     except httpx.HTTPError:
@@ -41,16 +44,15 @@ def fetch_models(client: httpx.Client, url: str) -> list[dict[str, Any]]:
 
 
 def has_configured_models(client: httpx.Client, url: str, config: ClusterConfig) -> bool:
-    models = fetch_models(client, url)
-    listed = {
-        model["name"]: ModelSettings(model["aliases"], model["is_retired"])
-        for model in models
-        if not model["accepts_any_name"]
-    }
-    expected = {name: ModelSettings() for name in config.group_cells_by_model()} | config.models
-    return {model["name"] for model in models} == expected.keys() and (
-        config.models.items() <= listed.items() <= expected.items()
+    """A shard admits no call of a gateway that has a later table, so only gateways are asked."""
+    models = msgspec.convert(
+        [
+            [model[field] for field in ModelEntry.__struct_fields__]
+            for model in fetch_models(client, url)
+        ],
+        tuple[ModelEntry, ...],
     )
+    return bool(models) and is_config_applied(ModelTable(1, models), config)
 
 
 def have_replacements_started(
@@ -59,9 +61,11 @@ def have_replacements_started(
     """Return whether the new engine hosts serve in every cell from which `plan` removes a host."""
     removed = [previous.placements[name] for name in previous.placements.keys() - plan.placements]
     added = [plan.placements[name] for name in plan.placements.keys() - previous.placements]
-    replaced = {(p.cell, p.simulated_model) for p in removed if p.engine_count}
-    for cell, _ in replaced & {(p.cell, p.simulated_model) for p in added}:
+    replaced = {(p.cell, p.model) for p in removed if p.engine_count}
+    served_models = {p.model for p in plan.placements.values() if p.engine_count}
+    for cell, _ in replaced & {(p.cell, p.model) for p in added}:
         hosts = [host for host in (*previous.placements.values(), *added) if host.cell == cell]
+        hosts = [host for host in hosts if host.model in served_models]
         urls = {url for p in plan.placements.values() if p.cell == cell for url in p.server_urls}
         absent_urls = {url for host in hosts for url in host.server_urls}
         absent_urls -= urls.intersection(answered_urls)

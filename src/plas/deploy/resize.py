@@ -36,7 +36,6 @@ from plas.protocol.slots import (
 )
 from plas.protocol.wire import ShardRequest
 from plas.runtime.config import ConfigError
-from plas.runtime.models import assign_cells
 
 POLL_INTERVAL_S = 0.05
 STEP_INTERVAL_S = 0.5
@@ -46,8 +45,6 @@ CAPACITY_SAMPLE_COUNT = 3
 """An engine that changes its shard is missing from at most one of this many samples."""
 ATTEMPT_TIMEOUT_S = 120.0
 """A program that still has an attempt this long after its slot moved defers further calls."""
-MODEL_TIMEOUT_S = 10.0
-"""How long the schedulers get to publish a model of the configuration that the fleet lacks."""
 CONCURRENT_MOVES_PER_SHARD = 64
 TYPICAL_CALL_TOKENS = (20_000, 19_000, 300)
 """The prompt, cached and output tokens of the call by which engines' capacities are compared."""
@@ -84,20 +81,17 @@ class Coordinator:
         time_scale: float = 1.0,
         engine_counts: dict[int, int] | None = None,
         attempt_timeout_s: float = ATTEMPT_TIMEOUT_S,
-        cell_models: dict[int, str] | None = None,
     ) -> None:
         self.moved_count = 0
         self.step = "reading the slot map"
         """Describes what the coordinator does or waits for."""
         self._fleet = fleet
         self._cells = cells
-        self._cell_models = cell_models or dict.fromkeys(cells, "")
         self._time_scale = time_scale
         self._engine_counts = engine_counts
         self._attempt_timeout_s = self._remaining_wait_s = attempt_timeout_s
         self._awaited_resize_id = 0
         """The resize to which `_remaining_wait_s` applies."""
-        self._remaining_model_wait_s = MODEL_TIMEOUT_S
 
     async def run(self) -> None:
         """Return once all data has moved. A resize that is moving data is completed first."""
@@ -109,14 +103,13 @@ class Coordinator:
                 resize_id = resize.resize_id
             try:
                 if resize_id is not None and (resize is None or resize.resize_id != resize_id):
-                    if resize is not None or not self._has_target_size(slot_map):
+                    if resize is not None or list_shards(slot_map.cells) != list_shards(
+                        self._cells
+                    ):
                         raise ConfigError("another `plas resize` has given the fleet another size")
                     return await self._spread_map(slot_map)
-                cells = self._select_published_cells(slot_map)
-                if resize is None or (
-                    resize.target is None and resize_id is None and resize.target_cells != cells
-                ):
-                    await self._add_shards(slot_map, cells)
+                if resize is None or (resize.target is None and resize_id is None):
+                    await self._add_shards(slot_map)
                 elif resize.target is None:
                     await self._plan_target(slot_map, resize)
                 elif slot_map.assignment != resize.target:
@@ -125,20 +118,6 @@ class Coordinator:
                     await self._finish_resize(slot_map, resize)
             except ShardUnavailableError as error:
                 logger.info("waiting: %s", error)
-
-    def _select_published_cells(self, slot_map: SlotMap) -> dict[int, CellEntry]:
-        """Omit the cells of added models, which the schedulers publish only outside a resize."""
-        published_names = {model.name for model in slot_map.model_table.models}
-        if not published_names < set(self._cell_models.values()):
-            return self._cells
-        return {c: e for c, e in self._cells.items() if self._cell_models[c] in published_names}
-
-    def _has_target_size(self, slot_map: SlotMap) -> bool:
-        """Ignore the cells of a model that was added after this coordinator started."""
-        get_model_index = slot_map.model_table.get_model_index
-        indexes = set(map(get_model_index, self._cells))
-        cells = {c: entry for c, entry in slot_map.cells.items() if get_model_index(c) in indexes}
-        return list_shards(cells) == list_shards(self._cells)
 
     async def _publish_map(self, slot_map: SlotMap, **changes: object) -> None:
         """Propose the successor of `slot_map`, and spread whichever successor is decided."""
@@ -164,21 +143,13 @@ class Coordinator:
         self.step = "waiting for every shard to store the slot map"
         await self._fleet.gather(wait_for_shard(*shard) for shard in list_shards(slot_map.cells))
 
-    async def _add_shards(self, slot_map: SlotMap, target_cells: dict[int, CellEntry]) -> None:
-        if not slot_map.model_table.version and len(set(self._cell_models.values())) > 1:
-            return await self._fleet.sleep(POLL_INTERVAL_S)  # The initial map has one model.
-        if slot_map.resize is None and target_cells != self._cells:
-            self._remaining_model_wait_s -= POLL_INTERVAL_S
-            if self._remaining_model_wait_s > 0:
-                return await self._fleet.sleep(POLL_INTERVAL_S)
-            target_cells = self._cells  # `assign_cells` names the missing models.
-        table = assign_cells(slot_map, {cell: self._cell_models[cell] for cell in target_cells})
-        cells = dict(target_cells)
+    async def _add_shards(self, slot_map: SlotMap) -> None:
+        cells = dict(self._cells)
         for cell, shard in sorted(slot_map.assignment.shards):
             if cell not in cells or cells[cell].shard_count <= shard:
                 cells[cell] = replace(slot_map.cells[cell], shard_count=shard + 1)
-        resize = Resize(slot_map.version + 1, slot_map.assignment, target_cells)
-        await self._publish_map(slot_map, cells=cells, resize=resize, model_table=table)
+        resize = Resize(slot_map.version + 1, slot_map.assignment, self._cells)
+        await self._publish_map(slot_map, cells=cells, resize=resize)
 
     async def _collect_stats(self, cells: dict[int, CellEntry]) -> dict[ShardAddress, ShardStats]:
         async def fetch_stats(cell: int, shard: int) -> tuple[ShardAddress, ShardStats]:
@@ -209,7 +180,7 @@ class Coordinator:
             await self._fleet.sleep(STEP_INTERVAL_S)
             stats = await self._collect_stats(slot_map.cells)
             for cell, shard in list_shards(cells):
-                if not (stats[cell, shard].engine_count or table.get_cell_model(cell).is_retired):
+                if not stats[cell, shard].engine_count:
                     raise ShardUnavailableError(f"shard {shard} of cell {cell} has no engine")
             for (cell, _), shard_stats in stats.items():
                 for engine in shard_stats.engines:
@@ -220,10 +191,10 @@ class Coordinator:
             engine_count = (self._engine_counts or {}).get(cell, len(capacities[cell]))
             shard_engines = range(shard, engine_count, cells[cell].shard_count)
             weights[cell, shard] = mean_capacity * max(1, len(shard_engines))
-        target = plan_assignment(resize.source, weights, table.get_model_index)
+        target = plan_assignment(resize.source, weights)
         desired_counts: defaultdict[int, float] = defaultdict(float)
-        for (cell, _), shard_stats in stats.items():
-            desired_counts[table.get_model_index(cell)] += shard_stats.load.desired_engine_count
+        for pool in (pool for shard_stats in stats.values() for pool in shard_stats.list_pools()):
+            desired_counts[table.get_model_index(pool.model)] += pool.load.desired_engine_count
         resize = replace(resize, target=target, desired_engine_counts=dict(desired_counts))
         min_map_versions = dict.fromkeys(slot_map.cells, slot_map.version)
         await self._publish_map(slot_map, resize=resize, min_map_versions=min_map_versions)
@@ -231,7 +202,7 @@ class Coordinator:
     async def _move_slots(self, slot_map: SlotMap, resize: Resize, target: Assignment) -> None:
         stats = await self._collect_stats(slot_map.cells)
         call_count = sum(s.waiting_call_count + s.running_call_count for s in stats.values())
-        calls_per_slot = call_count / slot_map.count_model_slots()
+        calls_per_slot = call_count / slot_map.count_slots()
         calls_per_engine = MOVED_CALLS_PER_ENGINE_S * STEP_INTERVAL_S * self._time_scale
         progress = 1.0
         for shard, slot_count in (target.count_slots() - resize.source.count_slots()).items():
@@ -284,7 +255,7 @@ class Coordinator:
         async def move_programs(keys: list[str]) -> bool:
             is_complete = True
             for key in keys:
-                target = slot_map.locate_key(key, cell)
+                target = slot_map.locate_key(key)
                 move = Move(key, resize.resize_id, slot_map.version, source, target)
                 reply: AnyReply = await move_program(
                     self._fleet.fetch, move, self._remaining_wait_s <= 0

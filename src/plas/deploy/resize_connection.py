@@ -75,7 +75,6 @@ async def resize_fleet(
         cells,
         config.time_scale,
         engine_counts,
-        cell_models={cell: config.get_cell_model(cell) for cell in cells},
     )
     tasks = [asyncio.create_task(job) for job in (owners.cells.run(), coordinator.run())]
     try:

@@ -3,7 +3,7 @@
 import itertools
 import math
 import os
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from plas.deploy.data_directory import CONFIG_FILE, Identity, Role
@@ -49,7 +49,7 @@ class Placement:
     cell: int
     engine_count: int = 0
     first_engine_index: int = 0
-    simulated_model: str = SIMULATED_MODEL
+    model: str = SIMULATED_MODEL
     server_urls: tuple[str, ...] = ()
 
 
@@ -66,6 +66,12 @@ def choose_process_count(engine_count: int, time_scale: float, cell_count: int) 
 
 def split_evenly(total: int, part_count: int, index: int) -> int:
     return total // part_count + (index < total % part_count)
+
+
+def split_by_weight(total: int, weights: dict[str, int]) -> dict[str, int]:
+    sums = itertools.accumulate(weights.values(), initial=0)
+    bounds = itertools.pairwise(total * value // sum(weights.values()) for value in sums)
+    return {name: end - start for name, (start, end) in zip(weights, bounds, strict=True)}
 
 
 def get_connect_host(host: str) -> str:
@@ -121,38 +127,40 @@ class ClusterPlan:
             self.placements[next(names, None) or self._choose_name(role)] = placement
 
     def _place_server_hosts(self, previous: dict[str, Placement]) -> None:
-        """Keep the hosts whose servers all have their cell's model, and add one for the others.
+        """Keep the hosts whose servers all have the host's model, and add one for the others.
 
-        A host would report a server of another model as missing for as long as it runs.
+        Each model has its own hosts, so that its load or its retirement affects no other model.
         """
-        for cell in self._running_cells:
-            urls = self.topology.server_urls.get(self._identity.cell_sizes[cell].model, [])
+        models = self.topology.server_urls.items()
+        for cell, (model, urls) in itertools.product(self._running_cells, models):
             for name, host in previous.items():
                 if host.cell == cell and host.server_urls and set(host.server_urls) <= set(urls):
-                    self.placements[name] = host
+                    self.placements[name] = replace(host, model=model)
                     urls = [url for url in urls if url not in host.server_urls]
             if urls:
-                placement = Placement("engine", cell, len(urls), server_urls=tuple(urls))
+                placement = Placement("engine", cell, len(urls), 0, model, tuple(urls))
                 self.placements[self._choose_name("engine")] = placement
 
     def _place_engine_hosts(self, previous: dict[str, Placement]) -> None:
-        """Keep the hosts whose engines fit each cell's share, and add hosts for the remainder."""
-        topology, cell_count = self.topology, len(self._running_cells)
-        new_hosts: list[list[Placement]] = [[] for _ in range(cell_count)]
-        for position, (cell, hosts) in enumerate(zip(self._running_cells, new_hosts, strict=True)):
-            size = self._identity.cell_sizes[cell]
-            engine_count = 0 if size.is_model_retired else size.engine_count
-            model = size.model or SIMULATED_MODEL
-            host_count = split_evenly(topology.engine_host_count, cell_count, position)
-            placed_count = 0
-            is_shrinking = (
-                sum(p.engine_count for p in previous.values() if p.cell == cell) > engine_count
-            )
+        """Keep the hosts that fit their model's share of a cell, and add hosts for the rest."""
+        sizes = self._identity.cell_sizes
+        shares = [
+            (cell, model, engine_count)
+            for cell in self._running_cells
+            for model, engine_count in split_by_weight(
+                sizes[cell].engine_count, sizes[cell].model_engine_counts or {SIMULATED_MODEL: 1}
+            ).items()
+        ]
+        new_hosts: list[list[Placement]] = [[] for _ in shares]
+        for position, (cell, model, engine_count) in enumerate(shares):
+            host_count = split_evenly(self.topology.engine_host_count, len(shares), position)
+            hosts = {n: p for n, p in previous.items() if (p.cell, p.model) == (cell, model)}
+            is_shrinking = sum(host.engine_count for host in hosts.values()) > engine_count
             # The remaining hosts may have no engine in some shard, whereas new ones spread evenly.
-            needs_new_hosts = is_shrinking and size.shard_count > 1
-            for name, host in () if needs_new_hosts else previous.items():
-                is_reusable = (host.cell, host.simulated_model) == (cell, model)
-                if is_reusable and 0 < host.engine_count <= engine_count - placed_count:
+            needs_new_hosts = is_shrinking and sizes[cell].shard_count > 1
+            placed_count = 0
+            for name, host in () if needs_new_hosts else hosts.items():
+                if 0 < host.engine_count <= engine_count - placed_count:
                     self.placements[name] = host
                     placed_count += host.engine_count
                     host_count -= 1
@@ -160,7 +168,7 @@ class ClusterPlan:
             host_count = min(missing_count, max(1, host_count))
             for index in range(host_count):
                 count = split_evenly(missing_count, host_count, index)
-                hosts.append(Placement("engine", cell, count, placed_count, model))
+                new_hosts[position].append(Placement("engine", cell, count, placed_count, model))
                 placed_count += count
         for placement in filter(None, itertools.chain(*itertools.zip_longest(*new_hosts))):
             self.placements[self._choose_name("engine")] = placement
@@ -226,7 +234,6 @@ class ClusterPlan:
             store=store,
             store_members=members,
             shard_count=self._identity.cell_sizes[cell].shard_count,
-            model=self._identity.cell_sizes[cell].model,
             schedulers=schedulers,
             gateways=[] if is_wildcard(self.topology.host) else gateways,
         )
@@ -271,8 +278,8 @@ class ClusterPlan:
             arguments = ["--name", name, "--engines", str(host.engine_count)]
             arguments += ["--first-engine-index", str(host.first_engine_index)]
             arguments += [f"--server-url={url}" for url in host.server_urls]
-            if host.simulated_model != SIMULATED_MODEL:
-                arguments += [f"--server-model={host.simulated_model}"]
+            if not host.server_urls and host.model != SIMULATED_MODEL:
+                arguments += [f"--server-model={host.model}"]
             self._add_process("engine", name, cell, arguments + self.topology.engine_arguments)
 
     def _add_gateway(self, name: str, cell: int) -> str:

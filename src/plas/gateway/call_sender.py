@@ -8,12 +8,10 @@ from typing import NoReturn
 from plas.gateway.context import Gateway
 from plas.gateway.errors import convert_error
 from plas.gateway.http.exchange import Exchange, HttpError
-from plas.gateway.model_routes import ROUTE_ERROR_CODES
 from plas.gateway.pending import Resubmitter
 from plas.gateway.steps import Resume, Step, Steps
 from plas.protocol.calls import CallHashes, Error, Submit, Wait
 from plas.protocol.engines import Sampling
-from plas.protocol.models import RouteStep
 
 _ABSENCE_CODES = ("call_not_found", "program_not_found")
 
@@ -24,9 +22,7 @@ class CallSender(ABC):
     has_generated_id = False
     request_hash = b""
     model_name = ""
-    model_index = 0
     wait = Wait.NONE
-    _route_step: RouteStep | None = None
 
     def __init__(self, gateway: Gateway, exchange: Exchange, tenant: str, call_id: str) -> None:
         self.gateway = gateway
@@ -52,8 +48,6 @@ class CallSender(ABC):
         The error `other_program` is the outcome only if `can_follow` accepts its program ID.
         """
         request.wait, request.model_name = self.wait, self.model_name
-        self._route_step = request.route_step
-        self.model_index = request.route_step.model_index if request.route_step else 0
 
         def handle_error(resume: Resume, error: Error) -> Callable[[], None] | None:
             if error.code == "other_program" and not (can_follow and can_follow(error.program_id)):
@@ -64,26 +58,16 @@ class CallSender(ABC):
 
     def look_up(self, program_id: str, call_id: str = "") -> Steps[CallHashes | None]:
         """Return what the program, or an inferred program's root, has of the call or `call_id`."""
-        routes = self.gateway.owners.model_routes
-        step = routes.select_first_step(self.model_name)
-        while True:
-            lookup = self._build_lookup(program_id, call_id or self.call_id)
-            lookup.route_step = step
-            error: Error = yield self.send(lookup)
-            if error.stored_call is not None:
-                return error.stored_call
-            if error.code not in (*_ABSENCE_CODES, *ROUTE_ERROR_CODES):
-                raise self.convert_error(error)
-            if error.code != "other_model_table" and routes.is_last_step(step, error.obstacle):
-                return None
-            routes = self.gateway.owners.model_routes
-            step = routes.select_next_step(self.model_name, step, error.code, error.obstacle)
+        error: Error = yield self.send(self._build_lookup(program_id, call_id or self.call_id))
+        if error.stored_call is None and error.code not in _ABSENCE_CODES:
+            raise self.convert_error(error)
+        return error.stored_call
 
     def deliver(self, call: CallHashes) -> Steps[NoReturn]:
         """Answer the request with `call`, which it repeats."""
         request = self._build_lookup(call.program_id, self.call_id)
         request.body_hash, request.body_mac = call.body_hash, call.body_mac
-        request.request_hash, request.route_step = self.request_hash, self._route_step
+        request.request_hash = self.request_hash
         raise self.convert_error((yield self.send(request)))
 
     def convert_error(self, error: Error) -> HttpError:

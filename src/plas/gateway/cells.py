@@ -163,7 +163,7 @@ class CellLinks:
                     self.use_link(cell)
             if self.config is not applied_config:
                 self.use_link(deciding_cell)
-                applied_config = self.config if is_config_applied(slot_map, self.config) else None
+                applied_config = self.config if is_config_applied(table, self.config) else None
             await asyncio.sleep(MODEL_TABLE_INTERVAL_S)
 
     async def _keep_retention_links(self) -> None:

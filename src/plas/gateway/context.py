@@ -82,12 +82,6 @@ class Gateway:
             response_start_timeout_s=config.gateway.response_start_timeout_s,
         )
 
-    def check_model_table(self) -> None:
-        """Raise `HttpError` while a search of all known models would miss a configured one."""
-        if not self.owners.slot_map.version and len(self.config.group_cells_by_model()) > 1:
-            message = "this gateway has not received the fleet's models from a scheduler yet"
-            raise HttpError(503, "shards_unavailable", message, retry_after_s=0.1)
-
     def is_degraded(self) -> bool:
         return self.owners.cells.own_link.directory.is_degraded()
 

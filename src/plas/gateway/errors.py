@@ -15,6 +15,7 @@ MAX_MESSAGE_LENGTH = 500
 
 _STATUSES = {
     "model_required": 400,
+    "model_not_found": 404,
     "program_not_found": 404,
     "call_not_found": 404,
     "program_deleted": 410,
@@ -28,7 +29,6 @@ _STATUSES = {
     "program_rejected": 429,
     "data_lost": 500,
     "shard_at_capacity": 503,
-    "other_model_table": 503,
     "connection_replaced": 503,
     "outcome_unknown": 503,
     "call_claimed": 503,

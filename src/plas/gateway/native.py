@@ -5,7 +5,6 @@ from functools import partial
 
 import msgspec
 
-from plas.gateway.call_search import CallSearch
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange, HttpError, send_error
@@ -20,7 +19,6 @@ from plas.gateway.native_bodies import (
     build_program_response,
 )
 from plas.gateway.pending import Operation
-from plas.gateway.program_search import ProgramSearch
 from plas.gateway.steps import run_steps
 from plas.gateway.submission.native import NativeSubmission
 from plas.protocol import calls
@@ -34,6 +32,7 @@ MAX_SEQUENCE = 2**31 - 1
 DEFAULT_PAGE_SIZE = 100
 MAX_PAGE_SIZE = 1000
 
+_NativeRequest = calls.GetCall | calls.GetResults | calls.GetProgram | calls.ChangeRequest
 _ProgramRequestType = type[calls.GetProgram | calls.FinishProgram | calls.DeleteProgram]
 
 _request_decoder = msgspec.json.Decoder(CallRequest)
@@ -123,16 +122,13 @@ class NativeApi:
         check_id(program_id, "program_id")
         return tenant
 
-    def _start(self, exchange: Exchange, request: calls.SearchRequest, wait_s: float = 0) -> None:
-        """Send `request` to the models of the query parameter `model`, or else to all."""
-        self._gateway.check_model_table()
+    def _start(self, exchange: Exchange, request: _NativeRequest, wait_s: float = 0) -> None:
         request.connection_id = _get_connection_id(exchange)
-        operation = NativeOperation(exchange, request.program_id)
-        is_for_call = isinstance(request, calls.GetCall | calls.CancelCall)
-        search_type = CallSearch if is_for_call else ProgramSearch
-        search = search_type(self._owners, operation, request, _parse_model(exchange), wait_s)
-        search.start()
-        exchange.on_disconnect = search.cancel
+        if not isinstance(request, calls.GetResults | calls.GetProgram):
+            request.model_name = _parse_model(exchange)
+        owners, operation = self._owners, NativeOperation(exchange, request.program_id)
+        owners.start(operation, owners.locate(request), request, wait_s or math.inf)
+        exchange.on_disconnect = partial(owners.cancel, operation)
 
 
 def _get_connection_id(exchange: Exchange) -> ConnectionId | None:

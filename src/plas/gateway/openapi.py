@@ -75,10 +75,21 @@ def _list_endpoints() -> list[Endpoint]:
             call,
             _SUBMIT_ERRORS,
             native_bodies.CallRequest,
-            ("wait_s",),
+            ("wait_s", "model"),
         ),
-        Endpoint("get", CALL_PATH, "get_call", "Get a call", call, errors, None, ("wait_s",)),
-        Endpoint("post", f"{CALL_PATH}/cancel", "cancel_call", "Cancel a call", call, errors),
+        Endpoint(
+            "get", CALL_PATH, "get_call", "Get a call", call, errors, None, ("wait_s", "model")
+        ),
+        Endpoint(
+            "post",
+            f"{CALL_PATH}/cancel",
+            "cancel_call",
+            "Cancel a call",
+            call,
+            errors,
+            None,
+            ("model",),
+        ),
         Endpoint(
             "get",
             f"{PROGRAM_PATH}/results",
@@ -89,8 +100,26 @@ def _list_endpoints() -> list[Endpoint]:
             query_names=("after", "limit", "wait_s"),
         ),
         Endpoint("get", PROGRAM_PATH, "get_program", "Get a program", program, errors),
-        Endpoint("post", f"{PROGRAM_PATH}/finish", "finish_program", "End it", program, errors),
-        Endpoint("delete", PROGRAM_PATH, "delete_program", "Delete its content", program, errors),
+        Endpoint(
+            "post",
+            f"{PROGRAM_PATH}/finish",
+            "finish_program",
+            "End it",
+            program,
+            errors,
+            None,
+            ("model",),
+        ),
+        Endpoint(
+            "delete",
+            PROGRAM_PATH,
+            "delete_program",
+            "Delete its content",
+            program,
+            errors,
+            None,
+            ("model",),
+        ),
         _describe_completion(
             "/v1/chat/completions",
             "create_chat_completion",
@@ -200,7 +229,7 @@ def _describe_operation(
     ]
     parameters += [
         {"name": name, "in": "query", "schema": _QUERY_SCHEMAS[name]}
-        for name in (*endpoint.query_names, *["model"] * endpoint.path.startswith(PROGRAM_PATH))
+        for name in endpoint.query_names
     ]
     if endpoint.is_completion:
         content["text/event-stream"] = {}

@@ -4,18 +4,15 @@ import asyncio
 import math
 import time
 from collections import defaultdict
-from collections.abc import Callable
 from contextlib import suppress
 from copy import copy
 from functools import partial
-from typing import TypeGuard
 
 from msgspec.structs import replace
 
 from plas.gateway.cells import CellLinks
 from plas.gateway.errors import convert_error
 from plas.gateway.http.exchange import HttpError, convert_exception
-from plas.gateway.model_routes import ModelRoutes
 from plas.gateway.moves import move_program
 from plas.gateway.pending import FutureOperation, Operation, Resubmitter, ShardQueue, Usage
 from plas.gateway.timers import TimerWheel
@@ -38,11 +35,12 @@ class Owners:
     def __init__(self, config: ClusterConfig, cell: int, role: PeerRole = "gateway") -> None:
         self._config = config
         self.settings = config.gateway
+        self._min_table_version = int(bool(config.list_model_names()))
+        """Version 0 gives every name to the first model, which the configuration can contradict."""
         self._loop = asyncio.get_running_loop()
         self._operations_by_id: dict[int, Operation] = {}
         self._last_request_id = 0
         self.slot_maps = SlotMapCache(config.build_initial_map(), self._apply_slot_map)
-        self.model_routes = ModelRoutes(self.slot_map.model_table)
         self._moves: dict[Move, asyncio.Task[MoveOutcome]] = {}
         self._timers = TimerWheel(self._check_deadlines)
         self.cells = CellLinks(config, cell, self.slot_maps, self._receive, self._resend_all, role)
@@ -51,8 +49,6 @@ class Owners:
         self.buffered_bytes = 0
         self.resend_count = 0
         self.reply_count = 0
-        self.on_named_call: Callable[[int, Request], None] | None = None
-        """Gets the cell and each `Submit` that counts as the activity of a named program."""
 
     @property
     def slot_map(self) -> SlotMap:
@@ -62,13 +58,10 @@ class Owners:
         self._config = self.cells.config = config
         self.settings = config.gateway
 
-    def locate(self, request: Request, model_index: int) -> int:
+    def locate(self, request: Request) -> int:
         """Set `request.shard` and return the cell."""
-        if model_index >= len(self.slot_maps.current.model_table.models):
-            raise _build_restore_error("model")
-        cell, request.shard = self.slot_maps.current.locate_program(
-            request.tenant, request.program_id, model_index
-        )
+        slot_map = self.slot_maps.current
+        cell, request.shard = slot_map.locate_program(request.tenant, request.program_id)
         return cell
 
     def start(
@@ -166,6 +159,8 @@ class Owners:
         if isinstance(request, calls.ChangeRequest) and request.arrived_at is not None:
             offset_s = operation.queue.owner.clock_offset_s
             request = replace(request, arrived_at=request.arrived_at + offset_s)
+        if type(request) is Submit or type(request) is calls.CountTokens:
+            request.table_version = self.slot_map.model_table.version or self._min_table_version
         connection.send(request)
         if type(request) is calls.GetResults and request.wait:
             operation.unconfirmed_since = None  # It gets no reply before a result.
@@ -210,8 +205,7 @@ class Owners:
         if operation not in previous_queue.operations or not isinstance(request, Request):
             return
         if address is None or not self.slot_map.has_shard(address):
-            model_index = self.slot_map.model_table.get_model_index(previous_queue.cell)
-            address = self.slot_map.locate_program(request.tenant, request.program_id, model_index)
+            address = self.slot_map.locate_program(request.tenant, request.program_id)
         is_moved = address != (previous_queue.cell, request.shard)
         # Only the former shard knows whether it has answered a resubmission of a change.
         is_fenced = _needs_fence(request) or isinstance(request, calls.ChangeRequest)
@@ -229,12 +223,8 @@ class Owners:
         self._resend(operation, request)
 
     def _apply_slot_map(self) -> None:
-        previous_table, table = self.model_routes.table, self.slot_map.model_table
-        self.model_routes = ModelRoutes(table)
         for operation in self.cells.list_operations_of_removed_shards():
-            if previous_table.get_model_index(operation.queue.cell) >= len(table.models):
-                self.fail(operation, _build_restore_error("model"))
-            elif isinstance(operation.request, Request):
+            if isinstance(operation.request, Request):
                 self._reroute(operation)
             else:
                 self.fail(operation, _build_removed_error(operation.request.shard))
@@ -330,9 +320,6 @@ class Owners:
         if operation is None:
             return
         try:
-            request = operation.request
-            if type(request) is Submit and self.on_named_call and _is_named_call(request, reply):
-                self.on_named_call(operation.queue.cell, request)
             if type(reply) is calls.TextDelta:
                 operation.handle_progress(reply)
             elif type(reply) is calls.Admitted:
@@ -385,7 +372,7 @@ class Owners:
         elif error.code == "scheduler_overloaded":
             self.fail(operation, _build_unavailable_error(error.code, error.message))
         elif operation.is_admitted and error.code in ("program_not_found", "call_not_found"):
-            self.fail(operation, _build_restore_error("admitted call"))
+            self.fail(operation, _build_restore_error())
         elif not self._try_fallback(operation, error):
             self.fail(operation, convert_error(error, self._config.time_scale))
 
@@ -398,21 +385,10 @@ class Owners:
         return True
 
 
-def is_named_submission(request: Request | ShardRequest) -> TypeGuard[Submit]:
-    return type(request) is Submit and not (request.is_inferred or request.is_lookup)
-
-
-def _is_named_call(request: Submit, reply: AnyReply | CommandFrame) -> bool:
-    retried_codes = ("shard_at_capacity", "program_rejected")
-    is_deferred = type(reply) is calls.Error and reply.code in retried_codes
-    is_accepted = type(reply) is calls.Admitted or type(reply) is calls.CallState
-    return (is_accepted or is_deferred) and is_named_submission(request)
-
-
 def _needs_fence(request: Request | ShardRequest) -> bool:
     """Return whether only the former owner can know that the client has resent `request`.
 
-    See `ConnectionId`. A long poll changes nothing, but a cancellation can begin with a read.
+    See `ConnectionId`. A long poll changes nothing.
     """
     is_long_poll = type(request) is not Submit and getattr(request, "wait", False)
     return getattr(request, "connection_id", None) is not None and not is_long_poll
@@ -431,10 +407,10 @@ def _build_removed_error(shard: int) -> HttpError:
     return _build_unavailable_error("outcome_unknown", f"shard {shard} is not in the slot map")
 
 
-def _build_restore_error(subject: str) -> HttpError:
+def _build_restore_error() -> HttpError:
     return _build_unavailable_error(
         "outcome_unknown",
-        f"the fleet no longer has the {subject}, as after a restore; resubmit the same request",
+        "the fleet no longer has the admitted call, as after a restore; resubmit the same request",
     )
 
 

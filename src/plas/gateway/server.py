@@ -22,7 +22,6 @@ from plas.gateway.native import NativeApi
 from plas.gateway.openapi import build_openapi_document
 from plas.gateway.operations.routes import add_operations_routes
 from plas.gateway.owners import UNAVAILABLE_RETRY_AFTER_S
-from plas.gateway.part_renewal import PartRenewer
 from plas.gateway.submission.compatible import submit_request
 from plas.protocol.multiplex import MULTIPLEX_PATH
 from plas.runtime.config import ClusterConfig
@@ -107,7 +106,6 @@ async def serve(
     services = (
         gateway.owners.cells.run(),
         _drain(gateway, drain_requested),
-        PartRenewer(gateway, drain_requested).run(),
         *monitors,
     )
     tasks = list(map(asyncio.create_task, services))

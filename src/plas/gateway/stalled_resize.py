@@ -40,9 +40,7 @@ async def _move_stored_programs(
     async def move_programs(keys: list[str]) -> None:
         with suppress(HttpError):
             for key in keys:
-                move = Move(
-                    key, resize_id, slot_map.version, source, slot_map.locate_key(key, cell)
-                )
+                move = Move(key, resize_id, slot_map.version, source, slot_map.locate_key(key))
                 is_current = owners.slot_map is slot_map
                 if is_current and (await move_program(fetch, move)).status == "done":
                     await fetch(cell, PurgeProgram(0, shard, move))
@@ -53,6 +51,6 @@ async def _move_stored_programs(
         if not isinstance(page, ProgramKeys):
             return
         # A shard with a later map also lists programs whose slots `slot_map` has not reassigned.
-        keys = [key for key in page.keys if slot_map.locate_key(key, cell) != source]
+        keys = [key for key in page.keys if slot_map.locate_key(key) != source]
         await asyncio.gather(*(move_programs(keys[index::stride]) for index in range(stride)))
         after_key = page.last_key

@@ -13,7 +13,6 @@ import msgspec
 
 from plas.protocol.base import Message
 from plas.protocol.engines import TEXT_CHANNEL, Sampling
-from plas.protocol.models import NameMatch, RouteObstacle, RouteStep
 from plas.protocol.moves import ResizeReply
 from plas.protocol.multiplex import ConnectionId
 from plas.protocol.statistics import (
@@ -39,11 +38,9 @@ ErrorCode = Literal[
     "not_owner",  # The scheduler does not own the shard. The gateway resends to the next owner.
     "base_unknown",  # `Submit.base_key` matches no call. The gateway resends the whole prompt.
     "other_program",  # The call continues `Error.program_id`. The gateway submits it there.
-    "other_model",  # `Submit.route_step` does not admit the call. The gateway takes the next step.
-    "other_model_table",  # The gateway starts the route again.
     "outcome_unknown",  # A resubmission of the change can have been answered.
     "connection_replaced",  # The client has resent the request on a later connection.
-    "model_required",  # The program began without a name, which can mean `required_model_name`.
+    "model_required",  # `model_name` selects several calls, or only some of the program's.
     "model_not_found",  # No served model has the name or alias `model_name`.
     "idle_program",  # `Submit.alias` names `Error.program_id`, which has left memory.
     "program_not_found",
@@ -134,8 +131,6 @@ class Submit(Request):
     """The gateway has generated `call_id`, and no shard can have admitted it yet."""
     is_lookup: bool = False
     """Admit nothing. If the call is unknown, the reply is the error `call_not_found`."""
-    route_step: RouteStep | None = None
-    """None if the fleet's only model accepts any name."""
     is_volatile: bool = False
     """`content` is not stored, and the gateway keeps the body to answer a `PromptNeeded`.
 
@@ -145,12 +140,14 @@ class Submit(Request):
     """If the call would be the first of its program, the reply is the error `program_not_found`."""
     created_unix_s: int = 0
     """The creation time that every response to the call reports."""
-    is_indexed: bool = False
-    """Only a shard sets this: its call index says that `program_id` has admitted the call."""
     connection_id: ConnectionId | None = None
     """The SDK's connection on which the request arrived."""
     model_name: str = ""
     """The request's `model`, or empty if it has none. The admitting commit resolves it."""
+    parent_model: str = ""
+    """The model in the response ID of `parent`, like `GetCall.model_name`."""
+    table_version: int = 0
+    """That of the gateway's model table. A shard with an earlier one replies with a `Redirect`."""
     request_hash: bytes = b""
     """If the client chose `call_id`, a hash of the request's route and bytes."""
     response_id: bytes = b""
@@ -162,11 +159,6 @@ class Submit(Request):
 class GetCall(Request):
     call_id: str
     wait: Wait = Wait.NONE
-    table_version: int | None = None
-    """The version of the model table by which the gateway has chosen the models to ask, if it has.
-
-    A shard with a later version replies with the error `other_model_table`.
-    """
     connection_id: ConnectionId | None = None
     claimant: str = ""
     """If this resends a `Submit` with a `retry_key`, its `call_id`. The reply is the error
@@ -175,22 +167,10 @@ class GetCall(Request):
     """Selects among the calls of a migrated program that have the same `call_id`."""
 
 
-class FindCall(Request):
-    """Ask for a `CallMatch`. A model without a part of the program replies `program_not_found`."""
-
-    call_id: str
-    model_name: str
-    is_successor: bool = False
-    """`model_name` is that of another model, so a part has used it only if it has recorded it."""
-    table_version: int | None = None
-    connection_id: ConnectionId | None = None
-
-
 class CancelCall(Request):
     """The reply is not final while the call has unfinished dependencies."""
 
     call_id: str
-    table_version: int | None = None
     connection_id: ConnectionId | None = None
     model_name: str = ""
     """That of `GetCall`."""
@@ -202,44 +182,34 @@ class GetResults(Request):
     limit: int
     wait: bool = False
     """Hold the reply until there is a result, or the program has finished without one."""
-    table_version: int | None = None
     connection_id: ConnectionId | None = None
-    required_model_name: str = ""
 
 
 class GetProgram(Request):
-    table_version: int | None = None
     connection_id: ConnectionId | None = None
-    required_model_name: str = ""
-    renews_retention: bool = False
-    """The program is active in another model."""
 
 
 class FinishProgram(Request):
     """Reject new calls. Admitted calls still run. The reply is a `ProgramState`."""
 
-    table_version: int | None = None
     connection_id: ConnectionId | None = None
-    required_model_name: str = ""
+    model_name: str = ""
+    """If not empty, nothing changes unless this name selects the model of every call."""
     arrived_at: float | None = None
 
 
 class DeleteProgram(Request):
     """The reply is a `ProgramState`; for a program that is already deleted, an `Error`."""
 
-    table_version: int | None = None
     connection_id: ConnectionId | None = None
-    required_model_name: str = ""
+    model_name: str = ""
+    """That of `FinishProgram`."""
     arrived_at: float | None = None
 
 
 ChangeRequest = CancelCall | FinishProgram | DeleteProgram
 """`arrived_at` is at most the owner's `Announcement.wall_time` when the gateway read the request.
 Until it is sent, it is on the gateway's monotonic clock."""
-NameFilteredRequest = GetResults | GetProgram | FinishProgram | DeleteProgram
-"""With `required_model_name`, the reply is `program_not_found` unless a call has used that name."""
-SearchRequest = NameFilteredRequest | GetCall | CancelCall | FindCall
-"""A gateway sends these to every model that can have the program. See `GetCall.table_version`."""
 
 
 class Unsubscribe(Request):
@@ -268,6 +238,8 @@ class CountTokens(Request):
     options: bytes
     """These are `Submit.content` of a whole prompt, and `Sampling.options`."""
     model_name: str = ""
+    table_version: int = 0
+    """This field and the previous one are those of `Submit`."""
 
 
 class GetStats(Message):
@@ -373,16 +345,6 @@ class CallState(Reply):
     """The call's program. It can be empty if it is the request's."""
 
 
-class CallMatch(Reply):
-    """Describes one part of a program, and its call of the ID in `FindCall`."""
-
-    match: NameMatch
-    may_have_used_name: bool
-    is_deleted: bool
-    lacks_call_ids: bool
-    """The part's tombstone does not show which calls it had."""
-
-
 class Admitted(Reply):
     """The call is durable and not final."""
 
@@ -455,8 +417,6 @@ class Error(Reply):
     retry_after_s: float = 0.0
     """In model seconds."""
     program_id: str = ""
-    obstacle: RouteObstacle = RouteObstacle.NONE
-    """For the code `other_model`."""
     stored_call: CallHashes | None = None
     """For the code `call_id_reused`. The gateway can still find that the request repeats it."""
 
@@ -521,7 +481,6 @@ class Counters(msgspec.Struct, gc=False):
 ProgramRequest = (
     Submit
     | GetCall
-    | FindCall
     | CancelCall
     | GetResults
     | GetProgram
@@ -534,7 +493,6 @@ ProgramRequest = (
 )
 AnyReply = (
     CallState
-    | CallMatch
     | Admitted
     | PromptNeeded
     | TextDelta

@@ -1,8 +1,7 @@
 """The versioned map from hash slots to shards.
 
 Each shard that a fleet is created with stands for `SLOTS_PER_INITIAL_SHARD` consecutive slots, so
-version 0 of the map agrees with `locate_program` and needs no storage. Each further model adds as
-many slots after the existing ones, and only its own cells get them.
+version 0 of the map agrees with `locate_program` and needs no storage.
 """
 
 from bisect import bisect_right
@@ -99,25 +98,27 @@ class SlotMap(Message):
         """Return the cell whose store decides the next version."""
         return min(self.assignment.shards)[0]
 
-    def count_model_slots(self) -> int:
+    def needs_migration(self) -> bool:
+        """Return whether each model has its own cells and slots, as in releases 0.3.0 and 0.4.0."""
+        return any(self.model_table.legacy_model_indexes.values())
+
+    def count_slots(self) -> int:
         return self.initial_cell_count * self.initial_shard_count * SLOTS_PER_INITIAL_SHARD
 
-    def compute_slot(self, tenant: str, program_id: str, model_index: int = 0) -> int:
+    def compute_slot(self, tenant: str, program_id: str) -> int:
         key_hash, shard_count = hash_program(tenant, program_id), self.initial_shard_count
         quotient, cell = divmod(key_hash >> 32, self.initial_cell_count)
         initial_shard = cell * shard_count + (key_hash & 0xFFFFFFFF) % shard_count
-        slot = initial_shard * SLOTS_PER_INITIAL_SHARD + quotient % SLOTS_PER_INITIAL_SHARD
-        return slot + model_index * self.count_model_slots() if model_index else slot
+        return initial_shard * SLOTS_PER_INITIAL_SHARD + quotient % SLOTS_PER_INITIAL_SHARD
 
-    def locate_program(self, tenant: str, program_id: str, model_index: int = 0) -> ShardAddress:
-        return self.assignment.get_shard(self.compute_slot(tenant, program_id, model_index))
+    def locate_program(self, tenant: str, program_id: str) -> ShardAddress:
+        return self.assignment.get_shard(self.compute_slot(tenant, program_id))
 
-    def compute_key_slot(self, key: str, cell: int) -> int:
-        """Return the slot of the program `key` in the model of `cell`."""
-        return self.compute_slot(*split_program_key(key), self.model_table.get_model_index(cell))
+    def compute_key_slot(self, key: str) -> int:
+        return self.compute_slot(*split_program_key(key))
 
-    def locate_key(self, key: str, cell: int) -> ShardAddress:
-        return self.assignment.get_shard(self.compute_key_slot(key, cell))
+    def locate_key(self, key: str) -> ShardAddress:
+        return self.assignment.get_shard(self.compute_key_slot(key))
 
     def get_shard_count(self, cell: int) -> int:
         return self.cells[cell].shard_count if cell in self.cells else 0
@@ -160,33 +161,9 @@ def build_initial_map(cells: list[CellEntry]) -> SlotMap:
     return SlotMap(0, len(cells), cells[0].shard_count, entries, Assignment(boundaries, shards))
 
 
-def add_model_slots(
-    current: Assignment, slot_count: int, cells: Mapping[int, CellEntry]
-) -> Assignment:
-    """Return `current` with `slot_count` further slots, which the shards of `cells` share."""
-    shards, start = list_shards(cells), current.boundaries[-1]
-    new_range = (start, start + slot_count, shards[0])
-    new_ranges = _plan_ranges([new_range], dict.fromkeys(shards, 1.0))
-    return merge_ranges([*current.iterate_ranges(), *new_ranges])
-
-
-def plan_assignment(
-    current: Assignment,
-    weights: Mapping[ShardAddress, float],
-    get_model_index: Callable[[int], int] = lambda _cell: 0,
-) -> Assignment:
-    """Give each shard its model's slots in proportion to its weight, and move few slots."""
-    ranges: list[SlotRange] = []
-    for index in {get_model_index(cell) for cell, _ in current.shards}:
-        ranges += _plan_ranges(
-            [item for item in current.iterate_ranges() if get_model_index(item[2][0]) == index],
-            {
-                shard: value
-                for shard, value in weights.items()
-                if get_model_index(shard[0]) == index
-            },
-        )
-    return merge_ranges(sorted(ranges))
+def plan_assignment(current: Assignment, weights: Mapping[ShardAddress, float]) -> Assignment:
+    """Give each shard slots in proportion to its weight, and move few slots."""
+    return merge_ranges(_plan_ranges(list(current.iterate_ranges()), weights))
 
 
 def _plan_ranges(

@@ -91,7 +91,7 @@ class ModelSettings(Settings, frozen=True):
     aliases: list[Annotated[str, msgspec.Meta(min_length=1, max_length=256)]] = []
     """Glob patterns of other names by which requests select the model."""
     retired: bool = False
-    """The model keeps its results and admits no call. Its open calls are cancelled."""
+    """The model admits no call, and its open calls are cancelled. Its results remain."""
 
 
 Port = Annotated[int, msgspec.Meta(gt=0, lt=65536)]
@@ -122,7 +122,7 @@ class CellSettings(Settings, frozen=True):
     shard_count: Annotated[int, msgspec.Meta(ge=0)] | None = None
     """The shards that `plas resize` gives the cell, if not the initial count. 0 retires it."""
     model: str = ""
-    """If empty: the only entry of `models`, or else the model of the fleet's first engine."""
+    """A model that the whole fleet serves, like `ClusterConfig.model`."""
 
 
 class ClusterConfig(Settings, frozen=True):
@@ -130,7 +130,7 @@ class ClusterConfig(Settings, frozen=True):
     shard_count: PositiveInt = 1
     """The number of shards per cell with which the fleet was created. It never changes."""
     initial_cell_count: PositiveInt | None = None
-    """The number of cells that the first model had at the creation, if cells have been added."""
+    """The number of cells with which the fleet was created, if cells have been added."""
     secret: str = ""
     """Authenticates nodes to each other."""
     fleet_id: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_.-]{0,64}\Z")] = ""
@@ -149,6 +149,11 @@ class ClusterConfig(Settings, frozen=True):
     limits: Limits = Limits()
     auth: AuthSettings = AuthSettings()
     tenants: dict[str, TenantSettings] = {}
+    model: Annotated[str, msgspec.Meta(max_length=256)] = ""
+    """A served model that needs no entry in `models`. It replaces a fleet's only model.
+
+    If the file names no model, the fleet's first engine does.
+    """
     models: dict[ModelName, ModelSettings] = {}
     accepts_any_model_name: bool = True
     """Whether an only model that `models` omits answers every name. `plas up` sets this."""
@@ -164,36 +169,17 @@ class ClusterConfig(Settings, frozen=True):
         return 256 if any(cell.store.startswith("postgres") for cell in self.cells) else 8192
 
     def get_initial_cell_count(self) -> int:
-        """Only cells of the first model count, because each further model adds its own slots."""
-        names = [self.get_cell_model(cell) for cell in range(len(self.cells))]
-        other_cells = (cell for cell, name in enumerate(names) if name not in ("", names[0]))
-        return self.initial_cell_count or (names[0] and next(other_cells, 0)) or len(names)
+        return self.initial_cell_count or len(self.cells)
 
-    def get_cell_model(self, cell: int) -> str:
-        return self.cells[cell].model or (min(self.models) if len(self.models) == 1 else "")
-
-    def group_cells_by_model(self) -> dict[str, list[int]]:
-        """Return the cells that have shards. The key is "" if the file names no model."""
-        cells_by_name: dict[str, list[int]] = {}
-        for cell in filter(self.get_shard_count, range(len(self.cells))):
-            cells_by_name.setdefault(self.get_cell_model(cell), []).append(cell)
-        return cells_by_name
+    def list_model_names(self) -> list[str]:
+        """Return the served and the retired models."""
+        cell_names = (cell.model for cell in self.cells if cell.shard_count != 0)
+        return [*dict.fromkeys(filter(None, (self.model, *cell_names, *self.models)))]
 
     def check_models(self) -> None:
-        """Raise `ConfigError` unless each model has a cell, and each name means one model."""
-        cells_by_name = self.group_cells_by_model()
-        if "" in cells_by_name and (self.models or len(cells_by_name) > 1):
-            raise ConfigError(f"cell {cells_by_name[''][0]} needs `model`")
-        initial_cells = set(range(self.initial_cell_count or 0))
-        if sum(not initial_cells.isdisjoint(cells) for cells in cells_by_name.values()) > 1:
-            raise ConfigError(
-                f"initial_cell_count is {self.initial_cell_count}, but it must count only the "
-                "initial cells of the first model"
-            )
-        if missing_names := sorted(self.models.keys() - cells_by_name.keys()):
-            raise ConfigError(f"[models] lists {missing_names}, which no cell has as its `model`")
+        """Raise `ConfigError` unless a model is served, and each name means one model."""
         retired_names = {name for name, model in self.models.items() if model.retired}
-        models_by_alias = {name: name for name in cells_by_name.keys() - retired_names}
+        models_by_alias = {name: name for name in set(self.list_model_names()) - retired_names}
         if retired_names and not models_by_alias:
             raise ConfigError("every model in [models] is retired")
         for name, model in self.models.items():

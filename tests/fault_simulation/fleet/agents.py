@@ -38,6 +38,10 @@ async def submit_call(client, history, call):
     is_new = not (call.is_admitted or call.replies)
     if is_new and response.error_code in ("program_finished", "previous_response_not_found"):
         return None
+    if "is retired" in str(response.body.get("error")):
+        call.cancelled_at = min(call.cancelled_at, response.received_at)
+        history.has_unknown_calls = True
+        return None
     if call.call_id is None and response.error_code == "call_cancelled":
         history.has_unknown_calls = True  # Its gateway was cut off from the shard for too long.
         return None
@@ -50,7 +54,8 @@ async def submit_call(client, history, call):
         if call.call_id is None:
             call.call_id = request.headers["x-call-id"] = response.headers["x-call-id"]
             request.headers.pop("x-stainless-retry-count", None)
-    call.replies.append(Reply(response.sent_at, response.received_at, program_id, text))
+    model = response.body.get("model")
+    call.replies.append(Reply(response.sent_at, response.received_at, program_id, text, model))
     if text is None and call.program_id is not None:
         history.get_program(call.program_id).deletions.append(response.received_at)
     return response.body if text else None

@@ -1,6 +1,7 @@
 """Checks the clients' histories and the engines' ledgers against the promises."""
 
 import json
+import math
 from collections import defaultdict
 
 from tests.fault_simulation.fleet.agents import build_program_path, submit_call
@@ -52,7 +53,7 @@ def check_deletions(history, runs, retention_s):
             f"retention: program {program_id} changed at {changed_at:.3f} s and was deleted by "
             f"{deleted_at:.3f} s, but retention_s is {retention_s}"
         )
-        for call in calls:
+        for call in (call for call in calls if call.cancelled_at == math.inf):
             output_tokens = sum(runs[history.tenant, call.call_id][program_id].values())
             assert output_tokens >= call.output_tokens, (
                 f"retention: program {program_id} expired before its call {call.call_id} had ended"

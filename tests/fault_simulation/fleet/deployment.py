@@ -115,6 +115,7 @@ class Deployment:
             await self._apply_sizes_outside_process(sizes)
             engine_counts = {cell: size.target_engine_count for cell, size in enumerate(sizes)}
             await resize_fleet(load_config(self.data_directory / CONFIG_FILE), engine_counts)
+            sizes = self.identity.cell_sizes  # A reload can have changed the models.
             sizes = [replace(size, engine_count=size.target_engine_count) for size in sizes]
             stores = self.list_processes("store")
             await self._apply_sizes_outside_process(sizes)
@@ -128,7 +129,8 @@ class Deployment:
         self.resize_process = Process(self.simulation, "resize").start(resize())
 
     async def _apply_sizes_outside_process(self, sizes):
-        self.simulation.call_at(0.0, self.apply_sizes, sizes)
+        self.identity = replace(self.identity, cell_sizes=sizes)
+        self.simulation.call_at(0.0, lambda: self.apply_sizes(self.identity.cell_sizes))
         await asyncio.sleep(0.1)
 
     def _start_process(self, name):

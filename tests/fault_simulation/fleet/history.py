@@ -20,6 +20,7 @@ class Reply:
     received_at: float
     program_id: str | None
     text: str | None
+    model: str | None = None
 
 
 @dataclass
@@ -33,6 +34,8 @@ class CallHistory:
     is_admitted: bool = False
     program_id: str | None = None
     replies: list = field(default_factory=list)
+    cancelled_at: float = math.inf
+    """When a reply first said that the retirement of its model has cancelled it."""
 
     def find_result(self, before=math.inf):
         return next((r for r in self.replies if r.text and r.received_at < before), None)

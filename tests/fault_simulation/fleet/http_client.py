@@ -37,13 +37,14 @@ class Response:
 
 def join_chat_stream(content):
     """Return the status and the body that the same reply has without streaming."""
-    message = {"role": "assistant", "content": ""}
+    message, model = {"role": "assistant", "content": ""}, None
     for line in content.splitlines():
         if line == b"data: [DONE]":
-            return 200, {"choices": [{"message": message}]}
+            return 200, {"choices": [{"message": message}], "model": model}
         event = json.loads(line.removeprefix(b"data: ")) if line.startswith(b"data: ") else {}
         if "error" in event:
             return STREAM_ERROR_STATUSES.get(event["error"]["code"], 500), event
+        model = event.get("model", model)
         for choice in event.get("choices", []):
             message["content"] += choice["delta"].get("content") or ""
             for delta in choice["delta"].get("tool_calls", []):

@@ -98,8 +98,8 @@ class _LlamaCompletion(msgspec.Struct):
     generation_settings: _LlamaSettings
 
 
-async def fetch_model(client: ServerClient, model_id: str | None) -> Model:
-    """Return the model `model_id`, or the server's first. Raises `ServerError`."""
+async def fetch_model(client: ServerClient, *model_ids: str) -> Model:
+    """Return the server's first model, of those in `model_ids` if any. Raises `ServerError`."""
     try:
         # An open connection can stay with the old server after its address has been switched.
         body = await client.fetch("/v1/models", keeps_alive=False)
@@ -109,10 +109,10 @@ async def fetch_model(client: ServerClient, model_id: str | None) -> Model:
     if not models:
         raise ServerError("/v1/models lists no model")
     for model in models:
-        if model_id in (None, model.id):
+        if model.id in model_ids or not model_ids:
             return model
     raise ModelMismatchError(
-        f"it serves {[model.id for model in models]}, and the cell's model is {model_id!r}"
+        f"it serves {[model.id for model in models]}, and not one of {list(model_ids)}"
     )
 
 

@@ -51,7 +51,7 @@ class ServerDriver:
         stall_timeout_s, rejoin_delay_s = STALL_TIMEOUT_S, 0.0
         loop, fault = asyncio.get_running_loop(), None
         try:
-            await asyncio.sleep(PROBE_INTERVAL_S)  # The cell's model arrives meanwhile.
+            await asyncio.sleep(PROBE_INTERVAL_S)  # The model table arrives meanwhile.
             while True:
                 info = await self._wait_until_healthy(fault)
                 self._enrolment = enrolment = Enrolment(

@@ -1,4 +1,4 @@
-"""The one model that all servers of a host must serve."""
+"""Chooses the model under which a server joins the fleet."""
 
 from collections.abc import Callable
 
@@ -7,24 +7,23 @@ from plas.engine.adapter.discovery import Model, ModelMismatchError, fetch_model
 
 
 class FleetModel:
-    """`get_cell_model` returns the name that the model table gives the host's cell, or "".
+    """A server offers `configured_name`, or else the first of its models that the fleet has.
 
-    Until the table has a name, each server offers `configured_name`, or else its own first model.
+    `list_fleet_models` returns the names in the model table. While there is none, any model fits.
     """
 
-    def __init__(self, configured_name: str | None, get_cell_model: Callable[[], str]) -> None:
+    def __init__(
+        self, configured_name: str | None, list_fleet_models: Callable[[], list[str]]
+    ) -> None:
         self._configured_name = configured_name
-        self._get_cell_model = get_cell_model
-
-    def get_name(self) -> str | None:
-        return self._get_cell_model() or self._configured_name
+        self._list_fleet_models = list_fleet_models
 
     def check_name(self, name: str | None) -> None:
-        """Raise `ModelMismatchError` if `name` is not None and the cell serves another model."""
-        if (cell_name := self.get_name()) and name not in (None, cell_name):
-            raise ModelMismatchError(f"the cell's model is {cell_name!r}, and not {name!r}")
+        """Raise `ModelMismatchError` if `name` is not None and the fleet has only other models."""
+        if (names := self._list_fleet_models()) and name not in (None, *names):
+            raise ModelMismatchError(f"the fleet's models are {names}, and not {name!r}")
 
     async def fetch_entry(self, client: ServerClient) -> Model:
         """Return the server's entry for the model. Raises `ServerError`."""
-        self.check_name(self._configured_name)
-        return await fetch_model(client, self.get_name())
+        self.check_name(name := self._configured_name)
+        return await fetch_model(client, *([name] if name else self._list_fleet_models()))

@@ -166,10 +166,9 @@ class EngineHost:
         # Announcements lag.
         return max(announced_count, len(self._guests.list_unsuspected_servers())) > own_count
 
-    def get_cell_model(self) -> str:
-        """Return the name of the cell's model, or "" if it is not known yet."""
-        slot_map, cell = self._slot_maps.current, self._cell
-        return slot_map.model_table.get_cell_model(cell).name if cell in slot_map.cells else ""
+    def list_fleet_models(self) -> list[str]:
+        """Return the served and retired models, or none if they are not known yet."""
+        return [model.name for model in self._slot_maps.current.model_table.models if model.name]
 
     def update_engine(self, engine: Engine, update: Callable[[float], None]) -> None:
         """Call `update(now)`, which changes `engine`, and send the reports that result."""

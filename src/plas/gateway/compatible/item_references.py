@@ -78,11 +78,10 @@ class ItemReferences:
 
     async def _read_output(self, item_id: str, response_id: ResponseId) -> None:
         owners, key = self._gateway.owners, _build_call_key(response_id)
-        request = GetCall(0, 0, self._exchange.tenant, *key[1:])
-        if not 0 <= response_id.model_index < len(owners.slot_map.model_table.models):
-            raise _build_unknown_item_error(item_id)
+        model_name = owners.slot_map.model_table.get_model_name(response_id.model_index)
+        request = GetCall(0, 0, self._exchange.tenant, *key[1:], model_name=model_name)
         try:
-            cell = owners.locate(request, response_id.model_index)
+            cell = owners.locate(request)
             reply = await owners.fetch(cell, request, owners.settings.outcome_timeout_s)
         except HttpError as error:
             if error.code == "program_deleted":  # A call that has used the item can remain.

@@ -190,9 +190,10 @@ async def count_message_tokens(gateway: Gateway, exchange: Exchange) -> None:
     owners, tenant = gateway.owners, gateway.authenticator.get_tenant(exchange)
     request = decode_request(gateway.prompts, exchange.body, None, is_whole=True)
     submit = gateway.prompts.build_submit(tenant, "", "", request.call, is_incremental=False)
-    query = CountTokens(0, 0, tenant, "", submit.content, submit.sampling.options)
-    model_index = owners.model_routes.select_model_index(request.identity.model)
-    reply = await fetch_token_count(owners, query, model_index, len(exchange.body))
+    query = CountTokens(
+        0, 0, tenant, "", submit.content, submit.sampling.options, request.identity.model
+    )
+    reply = await fetch_token_count(owners, query, len(exchange.body))
     assert isinstance(reply, TokenCount)
     if reply.error:
         raise build_request_error(reply.error)

@@ -1,6 +1,5 @@
 """`GET /v1/models` and `GET /v1/models/{id}`."""
 
-import asyncio
 from typing import Annotated, Literal
 
 import msgspec
@@ -46,9 +45,7 @@ class ModelList(msgspec.Struct):
 
 async def list_models(gateway: Gateway, exchange: Exchange) -> None:
     gateway.authenticator.get_tenant(exchange)
-    entries = _get_named_table(gateway).models
-    indexes = [index for index, entry in enumerate(entries) if not entry.is_retired]
-    models = await asyncio.gather(*(_describe_model(gateway, index) for index in indexes))
+    models = await _describe_models(gateway, _get_named_table(gateway).list_served_names())
     exchange.respond(200, msgspec.json.encode(ModelList(models, models[0].id, models[-1].id)))
 
 
@@ -56,10 +53,11 @@ async def get_model(gateway: Gateway, exchange: Exchange, *name_parts: str) -> N
     """Describe the model that a new program gets for the name, which can be an alias."""
     gateway.authenticator.get_tenant(exchange)
     name = check_id("/".join(name_parts), "model")
-    index = find_model(_get_named_table(gateway).models, name)
-    if index is None:
-        raise gateway.owners.model_routes.build_unknown_model_error(name)
-    exchange.respond(200, msgspec.json.encode(await _describe_model(gateway, index)))
+    table = _get_named_table(gateway)
+    if (index := find_model(table.models, name)) is None:
+        raise HttpError(404, "model_not_found", table.describe_unknown_name(name))
+    [model] = await _describe_models(gateway, [table.models[index].name])
+    exchange.respond(200, msgspec.json.encode(model))
 
 
 def _get_named_table(gateway: Gateway) -> ModelTable:
@@ -70,16 +68,16 @@ def _get_named_table(gateway: Gateway) -> ModelTable:
     return table
 
 
-async def _describe_model(gateway: Gateway, index: int) -> Model:
-    """Report the context length that every answering shard of one of its cells can serve."""
-    slot_map = gateway.owners.slot_map
-    table = slot_map.model_table
-    cell = next(
-        cell
-        for cell in (gateway.cell, *slot_map.cells)
-        if cell in slot_map.cells and table.get_model_index(cell) == index
-    )
-    replies = (await collect_stats(gateway, cell, GetStats(0, 0))).values()
-    lengths = [stats.context_tokens for stats in replies if stats and stats.engine_count]
-    name = table.models[index].name
-    return Model(name, name, min(lengths, default=None))
+async def _describe_models(gateway: Gateway, names: list[str]) -> list[Model]:
+    """Ask the gateway's cell for the context lengths, or all cells if it cannot serve a model."""
+    for cell in (gateway.cell, None):
+        replies = filter(None, (await collect_stats(gateway, cell, GetStats(0, 0))).values())
+        pools = [pool for stats in replies for pool in stats.list_pools()]
+        pools = [pool for pool in pools if pool.load.state != "no_engines"]
+        lengths = {
+            name: min((pool.context_tokens for pool in pools if pool.model == name), default=None)
+            for name in names
+        }
+        if all(lengths.values()):
+            break
+    return [Model(name, name, length) for name, length in lengths.items()]

@@ -11,6 +11,7 @@ from plas.gateway.tool_call_ids import tag_tool_call_id
 from plas.protocol.calls import Admitted, Call, TextDelta
 from plas.protocol.chat import ToolCall, decode_tool_calls, is_json, split_refusal
 from plas.protocol.engines import REASONING_CHANNEL, REFUSAL_CHANNEL, TEXT_CHANNEL
+from plas.protocol.slots import SlotMapCache
 
 EncodedObject = Annotated[msgspec.Raw, msgspec.Meta(extra_json_schema={"type": "object"})]
 """Encoded, so that its depth inside a response cannot exceed the recursion limit."""
@@ -29,7 +30,8 @@ class Renderer(ABC):
     program_id = ""
     is_inferred = False
     """If true, the IDs of tool calls carry `program_id`."""
-    model_index = 0
+    slot_maps: SlotMapCache | None = None
+    """Its model table supplies the index that a response ID of an earlier release contains."""
     _channel: int | None = None
     """The channel of the last delta."""
 

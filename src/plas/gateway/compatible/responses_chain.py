@@ -50,6 +50,7 @@ class ResponseId(msgspec.Struct, gc=False, array_like=True):
     """Each digest is empty if the call's prompt has no such part."""
     instructions_length: int = 0
     model_index: int = 0
+    """Only releases 0.3.0 and 0.4.0 have set it. It selects among equal call IDs of a program."""
     has_input_tools: bool = False
     """These two are omitted if unset, so that a resubmission gets an earlier release's ID."""
 

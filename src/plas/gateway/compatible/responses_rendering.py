@@ -262,9 +262,12 @@ class ResponseRenderer(Renderer):
     def _identify_response(self, call: Admitted | Call) -> None:
         if call.response_id:
             self.response_id = decode_stored_id(call.response_id)
+        elif self.slot_maps is not None:
+            table = self.slot_maps.current.model_table
+            self.response_id.model_index = table.get_model_index(call.model)
         response_id = self.response_id
         response_id.program_id, response_id.is_inferred = self.program_id, self.is_inferred
-        response_id.call_id, response_id.model_index = call.call_id, self.model_index
+        response_id.call_id = call.call_id
         self._response.id, self._response.created_at = response_id.encode(), call.created_unix_s
         self._response.model = call.model or self._response.model
 

@@ -110,23 +110,24 @@ class CompletionSender(CallSender):
         """Wait until the parent is final, and read its text for a call of `program_id`."""
         parent = self.identity.parent
         assert parent is not None
-        if not 0 <= parent.model_index < len(self.gateway.owners.slot_map.model_table.models):
-            self.gateway.check_model_table()
-            raise HttpError(400, "previous_response_not_found", "its model is not in the fleet")
 
         def start_read(read: calls.Request, resume: Resume) -> None:
             operation = ParentRead(self.gateway, self.exchange, self.identity.renderer)
             operation.on_reply, operation.is_streaming = resume, self.identity.is_streaming
             operation.child_ids = ("" if self.is_inferred else program_id, self.call_id)
-            self._start(operation, read, parent.model_index, lambda error: partial(resume, error))
+            self._start(operation, read, lambda error: partial(resume, error))
             if not self.has_generated_id:  # The call outlives its client.
                 self.exchange.on_disconnect = None
 
         ids = (self.tenant, parent.program_id, parent.call_id)
-        state = yield partial(start_read, GetCall(0, 0, *ids, Wait.ADMISSION_AND_FINAL))
+        name = self.gateway.owners.slot_map.model_table.get_model_name(parent.model_index)
+        state = yield partial(
+            start_read, GetCall(0, 0, *ids, Wait.ADMISSION_AND_FINAL, model_name=name)
+        )
         if isinstance(state, calls.Error):
             return state
-        prompt: calls.Prompt | calls.Error = yield partial(start_read, calls.GetPrompt(0, 0, *ids))
+        read = calls.GetPrompt(0, 0, *ids, name)
+        prompt: calls.Prompt | calls.Error = yield partial(start_read, read)
         return prompt
 
     def _start_load(self, missing: MissingInputError, resume: Resume) -> None:
@@ -160,23 +161,22 @@ class CompletionSender(CallSender):
         )
         if self.identity.is_streaming:
             exchange.check_stream_support()
-        renderer.model_index = self.model_index
+        renderer.slot_maps = gateway.owners.slot_maps
         operation_type = StreamedCompletion if self.identity.is_streaming else Completion
         encode_prompt = partial(_encode_whole_prompt, gateway.prompts, self.decode, self.body)
         operation = operation_type(
             gateway, exchange, renderer, encode_prompt, self.has_generated_id
         )
-        self._start(operation, request, self.model_index, on_error)
+        self._start(operation, request, on_error)
 
     def _start(
         self,
         operation: Completion,
         request: calls.Request,
-        model_index: int,
         on_error: Resubmitter,
     ) -> None:
         owners = self.gateway.owners
-        cell = owners.locate(request, model_index)
+        cell = owners.locate(request)
         owners.start(operation, cell, request, inf, len(self.body), on_error)
         self.exchange.on_disconnect = operation.handle_disconnect
 

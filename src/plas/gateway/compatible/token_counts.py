@@ -15,13 +15,11 @@ MAX_CELL_COUNT = 4
 MAX_SAMPLE_COUNT = 64
 
 
-async def fetch_token_count(
-    owners: Owners, query: CountTokens, model_index: int, buffered_bytes: int
-) -> AnyReply:
-    """Return the first reply of a cell of the model. Raises `HttpError` if there is none."""
+async def fetch_token_count(owners: Owners, query: CountTokens, buffered_bytes: int) -> AnyReply:
+    """Return the first reply of a cell. Raises `HttpError` if there is none."""
     timeout_s = owners.settings.outcome_timeout_s
     hedge_delay_s = min(HEDGE_DELAY_S, timeout_s / MAX_CELL_COUNT)
-    queries = _iterate_cell_queries(owners, query, model_index)
+    queries = _iterate_cell_queries(owners, query)
     tasks: set[asyncio.Task[AnyReply]] = set()
     errors: list[BaseException] = []
     try:
@@ -41,14 +39,12 @@ async def fetch_token_count(
             task.cancel()
 
 
-def _iterate_cell_queries(
-    owners: Owners, query: CountTokens, model_index: int
-) -> Iterator[tuple[int, CountTokens]]:
+def _iterate_cell_queries(owners: Owners, query: CountTokens) -> Iterator[tuple[int, CountTokens]]:
     """Yield copies of `query` with random program IDs that select distinct cells."""
     cells: set[int] = set()
     for _ in range(MAX_SAMPLE_COUNT):
         cell_query = replace(query, program_id=generate_call_id())
-        cell = owners.locate(cell_query, model_index)
+        cell = owners.locate(cell_query)
         if cell not in cells and len(cells) < MAX_CELL_COUNT:
             cells.add(cell)
             yield cell, cell_query

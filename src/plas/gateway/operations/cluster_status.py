@@ -26,8 +26,8 @@ from plas.gateway.operations.shard_states import (
     list_answers,
     observe_shards,
 )
-from plas.protocol.calls import GetStats
-from plas.protocol.models import ModelTable
+from plas.protocol.calls import GetStats, ShardStats
+from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.slots import CellEntry, SlotMap
 
 MAX_PROMPT_TOKENS = 2**31 - 1
@@ -44,7 +44,10 @@ class ModelStatus(msgspec.Struct):
     aliases: tuple[str, ...]
     accepts_any_name: bool
     is_retired: bool
-    cells: list[int]
+    engine_count: int
+    """Its engines that can serve now."""
+    running_call_count: int
+    waiting_call_count: int
 
 
 class ShardStatus(msgspec.Struct):
@@ -75,7 +78,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     worst_case_bound_s: float | None
     grant_us: int
     slot_map: SlotMap | None
-    """Tells the SDK the cell of each program. It is null until a resize or a second model."""
+    """Tells the SDK the cell of each program. It is null until a resize."""
     is_resizing: bool
     cell_count: int
     shard_count: int
@@ -122,15 +125,14 @@ def hide_internal_addresses(slot_map: SlotMap) -> SlotMap:
     return replace(slot_map, cells=cells, resize=None, model_table=ModelTable())
 
 
-def list_model_statuses(slot_map: SlotMap) -> list[ModelStatus]:
-    table = slot_map.model_table
-    return [
-        ModelStatus(
-            **asdict(model), cells=[c for c in slot_map.cells if table.get_model_index(c) == index]
-        )
-        for index, model in enumerate(table.models)
-        if model.name
-    ]
+def build_model_status(model: ModelEntry, answers: list[ShardStats]) -> ModelStatus:
+    pools = [pool for stats in answers for pool in stats.list_pools() if pool.model == model.name]
+    return ModelStatus(
+        **asdict(model),
+        engine_count=sum(pool.engine_count for pool in pools),
+        running_call_count=sum(pool.running_call_count for pool in pools),
+        waiting_call_count=sum(pool.waiting_call_count for pool in pools),
+    )
 
 
 def build_cluster_status(
@@ -140,7 +142,6 @@ def build_cluster_status(
     observed_shards = observe_shards(slot_map, stats_by_shard)
     shards = list(map(build_shard_status, observed_shards))
     answers = list_answers(observed_shards)
-    served_answers = list_answers(shard for shard in observed_shards if shard.state != "retired")
     cells = [slot_map.cells.get(cell, CellEntry(0)) for cell in range(max(slot_map.cells) + 1)]
     has_changed = slot_map.assignment != config.build_initial_map().assignment
     missing_engines = merge_missing_engines(answers)
@@ -160,9 +161,7 @@ def build_cluster_status(
         time_scale=config.time_scale,
         promotion_threshold_s=config.policy.promotion_threshold_s,
         progress_bound_s=config.policy.get_progress_bound_s(),
-        worst_case_bound_s=max(
-            (stats.worst_case_bound_s for stats in served_answers), default=None
-        ),
+        worst_case_bound_s=max((stats.worst_case_bound_s for stats in answers), default=None),
         grant_us=config.policy.grant_us,
         slot_map=hide_internal_addresses(slot_map) if has_changed else None,
         is_resizing=slot_map.resize is not None,
@@ -170,7 +169,7 @@ def build_cluster_status(
         shard_count=max(cell.shard_count for cell in cells),
         cells=[CellStatus(cell.gateways, cell.shard_count) for cell in cells],
         fleet_tag=gateway.fleet_tag,
-        models=list_model_statuses(slot_map),
+        models=[build_model_status(m, answers) for m in slot_map.model_table.models if m.name],
         unavailable_shard_count=sum(shard.state in UNAVAILABLE_STATES for shard in shards),
         engine_count=sum(shard.engine_count for shard in shards),
         missing_engine_count=missing_engines.total(),

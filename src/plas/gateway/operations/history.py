@@ -17,7 +17,7 @@ from plas.gateway.context import Gateway
 from plas.gateway.operations.collection import StatsByShard, list_cell_shards, query_shards
 from plas.gateway.operations.events import CellObserver
 from plas.gateway.operations.rejections import RejectionHistory
-from plas.gateway.operations.scopes import Scope, map_scopes_to_cells
+from plas.gateway.operations.scopes import Scope, list_scope_cells, list_scopes, select_shards
 from plas.gateway.operations.shard_states import (
     ObservedShard,
     group_by_cell,
@@ -119,7 +119,7 @@ class FleetHistory:
         self.watched_at = 0.0
         """The time of the last dashboard request. Times are Unix seconds."""
         self._gateway = gateway
-        self._last_answers: dict[ShardAddress, _Answer] = {}
+        self._last_answers: dict[Scope, dict[ShardAddress, _Answer]] = {}
         self._was_resizing = False
 
     async def run(self) -> None:
@@ -149,27 +149,34 @@ class FleetHistory:
         return stats_by_shard
 
     def _add_samples(self, shards: list[ObservedShard], now: float) -> None:
-        shards_by_cell, increases = group_by_cell(shards), self._measure_increases(shards, now)
-        scopes = map_scopes_to_cells(self._gateway.owners.slot_map)
-        for scope in self.samples.keys() - scopes.keys():
+        slot_map, shards_by_cell = self._gateway.owners.slot_map, group_by_cell(shards)
+        scopes, last_answers, self._last_answers = list_scopes(slot_map), self._last_answers, {}
+        for scope in self.samples.keys() - scopes:
             del self.samples[scope]
-        for scope, cells in scopes.items():
-            if cells <= shards_by_cell.keys():
-                scope_shards = [shard for cell in cells for shard in shards_by_cell[cell]]
-                scope_increases = [increase for cell in cells for increase in increases[cell]]
-                self.samples[scope].append(build_sample(scope_shards, scope_increases, now))
+        for scope in scopes:
+            cells = list_scope_cells(slot_map, scope)
+            cell_shards = [shard for cell in cells for shard in shards_by_cell.get(cell, ())]
+            scope_shards = select_shards(slot_map, cell_shards, scope)
+            increases = self._measure_increases(
+                scope, scope_shards, last_answers.get(scope, {}), now
+            )
+            if shards_by_cell.keys() >= set(cells):
+                self.samples[scope].append(build_sample(scope_shards, increases, now))
 
     def _measure_increases(
-        self, shards: list[ObservedShard], now: float
-    ) -> dict[int, list[CounterIncrease]]:
-        """Return, by cell, the increase of each shard that has answered before."""
-        increases = defaultdict(list)
-        last_answers, self._last_answers = self._last_answers, {}
+        self,
+        scope: Scope,
+        shards: list[ObservedShard],
+        last_answers: dict[ShardAddress, _Answer],
+        now: float,
+    ) -> list[CounterIncrease]:
+        """Return the increase of each of `shards` that has answered before."""
+        increases, answers = [], self._last_answers.setdefault(scope, {})
         for cell, index, _, stats in shards:
             last_answer = last_answers.get((cell, index))
             rejected_count = self.rejections.program_counts[cell, index]
             if answer := _Answer(now, stats, rejected_count) if stats else last_answer:
-                self._last_answers[cell, index] = answer._replace(rejected_count=rejected_count)
+                answers[cell, index] = answer._replace(rejected_count=rejected_count)
             if last_answer:
                 answered_at, previous, previous_rejected_count = last_answer
                 counts = Counter(stats.counters if stats else ())
@@ -178,7 +185,7 @@ class FleetHistory:
                 # A page's request can have got a report since the last sample.
                 counts["distinct_programs_rejected"] = rejected_count - previous_rejected_count
                 elapsed_s = max(SAMPLE_INTERVAL_S, now - answered_at) if stats else None
-                increases[cell].append(CounterIncrease(counts, elapsed_s))
+                increases.append(CounterIncrease(counts, elapsed_s))
         return increases
 
     def _add_events(self, shards: list[ObservedShard], now: float) -> None:

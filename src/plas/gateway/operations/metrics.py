@@ -29,6 +29,7 @@ from plas.gateway.operations.shard_states import (
     compute_utilization,
     group_by_cell,
     list_answers,
+    observe_model,
     observe_shards,
     summarize_shards,
 )
@@ -82,6 +83,14 @@ DURATION_HISTOGRAMS = {
     "call_latency": "From a call becoming runnable to its completion",
     "commit_latency": "From the start of a commit to its acknowledgement by the store",
 }
+MODEL_GAUGES = {
+    "engines": ("The model's engines that can serve now", "engine_count"),
+    "desired_engines": ("Engines that the model's recent demand needs", "desired_engine_count"),
+    "waiting_calls": ("The model's open calls on no engine", "waiting_call_count"),
+    "running_calls": ("The model's calls that are bound to an engine", "running_call_count"),
+    "utilization_ratio": ("The model's service over its capacity", "utilization"),
+}
+"""The description of each metric, and its field of `Summary`."""
 STORE_GAUGES = {
     "size_bytes": "Size of the store's data",
     "disk_free_bytes": "Free space on the store's disk",
@@ -126,6 +135,7 @@ class GatewayCollector(Collector):
         yield from ProcessCollector(registry=None).collect()
         yield from self._collect_gateway_metrics()
         yield from self._collect_cell_metrics()
+        yield from self._collect_model_metrics()
         yield from self._collect_shard_states()
         yield from self._collect_shard_totals()
         yield from self._collect_histograms()
@@ -156,6 +166,20 @@ class GatewayCollector(Collector):
                     family = GaugeMetricFamily(f"plas_{name}", description, labels=["cell"])
                     families.setdefault(name, family).add_metric([str(cell)], value)
         yield from families.values()
+
+    def _collect_model_metrics(self) -> Iterator[Metric]:
+        slot_map = self._gateway.owners.slot_map
+        summaries = [
+            ([str(cell), model], summarize_shards(observe_model(slot_map, shards, model)))
+            for cell, shards in group_by_cell(self._shards).items()
+            for model in filter(None, slot_map.model_table.list_served_names())
+        ]
+        for name, (description, field) in MODEL_GAUGES.items():
+            family = GaugeMetricFamily(f"plas_model_{name}", description, labels=("cell", "model"))
+            for labels, summary in summaries:
+                if (value := getattr(summary, field)) is not None:
+                    family.add_metric(labels, value)
+            yield family
 
     def _collect_shard_states(self) -> Iterator[Metric]:
         availability = GaugeMetricFamily(

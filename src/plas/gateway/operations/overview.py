@@ -9,7 +9,13 @@ from plas.gateway.context import Gateway
 from plas.gateway.operations.cluster_status import build_cluster_status
 from plas.gateway.operations.collection import UsageByShard, collect_usage, list_cell_shards
 from plas.gateway.operations.history import HISTORY_S, FleetHistory
-from plas.gateway.operations.scopes import FLEET, Scope, map_scopes_to_cells
+from plas.gateway.operations.scopes import (
+    Scope,
+    get_scope_model,
+    list_scope_cells,
+    list_scopes,
+    select_shards,
+)
 from plas.gateway.operations.shard_states import (
     STATE_DESCRIPTIONS,
     ObservedShard,
@@ -37,13 +43,12 @@ WINDOWS_S = {
 }
 
 
-def summarize_parts(slot_map: SlotMap, shards: list[ObservedShard], kind: str) -> list[JsonObject]:
-    """Return the summary of each model or each cell, as `kind` says."""
-    table = slot_map.model_table
+def summarize_scopes(slot_map: SlotMap, shards: list[ObservedShard], kind: str) -> list[JsonObject]:
+    """Return the summary of each served model or each cell, as `kind` says."""
     return [
-        msgspec.structs.asdict(summarize_shards([item for item in shards if item.cell in cells]))
-        | {"model": table.get_cell_model(min(cells)).name, "cells": sorted(cells)}
-        for scope, cells in map_scopes_to_cells(slot_map).items()
+        msgspec.structs.asdict(summarize_shards(select_shards(slot_map, shards, scope)))
+        | {"model": get_scope_model(slot_map, scope), "cells": list_scope_cells(slot_map, scope)}
+        for scope in list_scopes(slot_map)
         if scope.kind == kind
     ]
 
@@ -68,7 +73,7 @@ class OverviewBuilder:
     async def build_overview(self, scope: Scope) -> JsonObject:
         gateway, history = self._gateway, self._history
         history.watched_at = time.time()
-        cells = map_scopes_to_cells(gateway.owners.slot_map).get(scope, set())
+        cells = set(list_scope_cells(gateway.owners.slot_map, scope))
         detailed_request = GetStats(0, 0, include_engines=True, include_activity=True)
         requests = [
             (address, detailed_request if address[0] in cells else GetStats(0, 0))
@@ -80,11 +85,11 @@ class OverviewBuilder:
         )
         slot_map, now = gateway.owners.slot_map, time.time()
         fleet_shards = observe_shards(slot_map, stats_by_shard)
-        shards = [shard for shard in fleet_shards if shard.cell in cells]
+        shards = select_shards(slot_map, fleet_shards, scope)
         activities = [stats.activity for stats in list_answers(shards) if stats.activity]
         programs = [program for activity in activities for program in activity.recent_programs]
         programs.sort(key=lambda program: program.service_us, reverse=True)
-        rejections = history.rejections.sum_by_tenant(None if scope == FLEET else cells, now)
+        rejections = history.rejections.sum_by_tenant(cells if scope.kind == "cell" else None, now)
         return {
             "time_unix_s": now,
             "started_unix_s": history.started_at,
@@ -92,8 +97,8 @@ class OverviewBuilder:
             "windows_s": WINDOWS_S,
             "cluster": build_cluster_status(gateway, stats_by_shard, "", is_operator=True),
             "resize_step": describe_resize(slot_map),
-            "models": summarize_parts(slot_map, fleet_shards, "model"),
-            "cells": summarize_parts(slot_map, fleet_shards, "cell"),
+            "models": summarize_scopes(slot_map, fleet_shards, "model"),
+            "cells": summarize_scopes(slot_map, fleet_shards, "cell"),
             "events": list(history.events),
             # The other values cover only the scope.
             "scope_cells": sorted(cells),
@@ -116,7 +121,6 @@ class OverviewBuilder:
             return None
         replies = (self._last_usage[address] for address in usage.keys() & self._last_usage.keys())
         records = [record for reply in replies for record in reply.records]
-        if scope.kind == "model":  # A removed shard's records can be in another model's cell.
-            name = slot_map.model_table.models[scope.number].name
-            records = [record for record in records if record.model == name]
+        if (model := get_scope_model(slot_map, scope)) is not None:
+            records = [record for record in records if record.model == model]
         return sum(totals.call_count for totals in sum_usage(records).values())

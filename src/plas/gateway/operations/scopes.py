@@ -5,6 +5,7 @@ from typing import Literal, NamedTuple
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.operations.collection import parse_cell
+from plas.gateway.operations.shard_states import ObservedShard, observe_model
 from plas.protocol.slots import SlotMap
 
 
@@ -17,13 +18,30 @@ class Scope(NamedTuple):
 FLEET = Scope("fleet")
 
 
-def map_scopes_to_cells(slot_map: SlotMap) -> dict[Scope, set[int]]:
-    table = slot_map.model_table
-    scopes: dict[Scope, set[int]] = {FLEET: set()}
-    for cell in sorted(slot_map.cells):
-        for scope in (FLEET, Scope("model", table.get_model_index(cell)), Scope("cell", cell)):
-            scopes.setdefault(scope, set()).add(cell)
-    return scopes
+def list_scopes(slot_map: SlotMap) -> list[Scope]:
+    models = enumerate(slot_map.model_table.models)
+    return [
+        FLEET,
+        *(Scope("model", index) for index, model in models if not model.is_retired),
+        *(Scope("cell", cell) for cell in sorted(slot_map.cells)),
+    ]
+
+
+def list_scope_cells(slot_map: SlotMap, scope: Scope) -> list[int]:
+    return [scope.number] if scope.kind == "cell" else sorted(slot_map.cells)
+
+
+def get_scope_model(slot_map: SlotMap, scope: Scope) -> str | None:
+    return slot_map.model_table.get_model_name(scope.number) if scope.kind == "model" else None
+
+
+def select_shards(
+    slot_map: SlotMap, shards: list[ObservedShard], scope: Scope
+) -> list[ObservedShard]:
+    """Return those of `shards` that `scope` covers, with only its statistics."""
+    if (model := get_scope_model(slot_map, scope)) is not None:
+        return observe_model(slot_map, shards, model)
+    return [shard for shard in shards if scope == FLEET or shard.cell == scope.number]
 
 
 def parse_scope(gateway: Gateway, exchange: Exchange) -> Scope:
@@ -33,7 +51,6 @@ def parse_scope(gateway: Gateway, exchange: Exchange) -> Scope:
     if (name := exchange.get_query("model")) is None:
         return FLEET
     table = gateway.owners.slot_map.model_table
-    for index, model in enumerate(table.models):
-        if model.name == name:
-            return Scope("model", index)
+    if name in table.list_served_names():
+        return Scope("model", table.get_model_index(name))
     raise HttpError(404, "model_not_found", f"model must be one of {table.list_served_names()}")

@@ -13,10 +13,9 @@ from plas.protocol.calls import ShardStats
 from plas.protocol.slots import SlotMap
 from plas.protocol.statistics import ShardState
 
-ObservedState = Literal[ShardState, "retired", "resizing", "unreachable"]
+ObservedState = Literal[ShardState, "resizing", "unreachable"]
 
 STATE_DESCRIPTIONS: dict[ObservedState, str] = {
-    "retired": "keeps a retired model's results",
     "serving": "serving",
     "resizing": "joining or leaving",
     "overloaded": "overloaded",
@@ -57,23 +56,30 @@ class Summary(msgspec.Struct, kw_only=True):
 
 
 def observe_shards(slot_map: SlotMap, stats_by_shard: StatsByShard) -> list[ObservedShard]:
-    """A shard that cannot serve is `resizing` if no program needs it to.
-
-    A shard of a retired model needs no engine. Call ID lookups and usage still need its store.
-    """
+    """A shard that cannot serve is `resizing` if no program needs it to."""
     slot_owners = set(slot_map.assignment.shards)
     former_owners = set(slot_map.resize.source.shards if slot_map.resize else ())
     shards = []
     for address, stats in stats_by_shard.items():
         state: ObservedState = "unreachable" if stats is None else stats.load.state
-        if state == "no_engines" and slot_map.model_table.get_cell_model(address[0]).is_retired:
-            state = "retired"
         # A former owner hands its programs over, for which it needs no engine.
         is_needed = address in slot_owners or (address in former_owners and state != "no_engines")
         if state in UNAVAILABLE_STATES and not is_needed:
             state = "resizing"
         shards.append(ObservedShard(*address, state, stats))
     return shards
+
+
+def observe_model(
+    slot_map: SlotMap, shards: Iterable[ObservedShard], model: str
+) -> list[ObservedShard]:
+    """Return `shards` with only the statistics of `model`. A shard that lacks it is omitted."""
+    stats_by_shard: StatsByShard = {}
+    for cell, shard, _, stats in shards:
+        pools = [pool for pool in stats.list_pools() if pool.model == model] if stats else [None]
+        if pools:
+            stats_by_shard[cell, shard] = pools[0]
+    return observe_shards(slot_map, stats_by_shard)
 
 
 def list_answers(shards: Iterable[ObservedShard]) -> list[ShardStats]:
@@ -93,6 +99,14 @@ def compute_utilization(answers: list[ShardStats]) -> float | None:
     return used_capacity / capacity if capacity else None
 
 
+def _count_desired_engines(cell_answers: list[ShardStats]) -> int:
+    """Each shard needs at least one engine, and no engine serves two models."""
+    demands: defaultdict[str, float] = defaultdict(float)
+    for pool in (pool for stats in cell_answers for pool in stats.list_pools()):
+        demands[pool.model] += pool.load.desired_engine_count
+    return max(len(cell_answers), sum(max(1, math.ceil(demand)) for demand in demands.values()))
+
+
 def summarize_shards(shards: list[ObservedShard]) -> Summary:
     answers, states = list_answers(shards), Counter(shard.state for shard in shards)
     cells = list(map(list_answers, group_by_cell(shards).values()))
@@ -101,12 +115,7 @@ def summarize_shards(shards: list[ObservedShard]) -> Summary:
     def sum_known(counts: Iterable[int]) -> int | None:
         return sum(counts) if answers else None
 
-    # Each shard of a served model needs at least one engine.
-    served_cells = group_by_cell(shard for shard in shards if shard.state != "retired").values()
-    desired_count = sum_known(
-        max(len(cell), math.ceil(sum(stats.load.desired_engine_count for stats in cell)))
-        for cell in map(list_answers, served_cells)
-    )
+    desired_count = sum_known(map(_count_desired_engines, cells))
     return Summary(
         state=max(states, key=list(STATE_DESCRIPTIONS).index, default="unreachable"),
         overload_reason=max(reasons, key=reasons.__getitem__, default=None),

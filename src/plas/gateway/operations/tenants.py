@@ -1,4 +1,4 @@
-"""`DELETE /v1/tenants/{tenant}`: deletes a tenant's programs in every shard of every model."""
+"""`DELETE /v1/tenants/{tenant}`: deletes a tenant's programs in every shard."""
 
 import asyncio
 import time
@@ -30,7 +30,6 @@ class TenantDeletion(msgspec.Struct):
 async def delete_tenant(gateway: Gateway, exchange: Exchange, tenant: str) -> None:
     """Answer with 200 if no program or text from before the request is left, or else with 202."""
     gateway.authenticator.check_operator(exchange)
-    gateway.check_model_table()
     deletion, slot_map = TenantDeletion(check_id(tenant, "tenant")), gateway.owners.slot_map
     arrived_at = time.monotonic()
     sweeps = [
@@ -55,13 +54,12 @@ async def _sweep_shard(
 ) -> bool:
     """Return whether all programs are deleted. The live ones are first: they can become stored."""
     owners, (cell, shard), is_complete = gateway.owners, address, True
-    model_index = owners.slot_map.model_table.get_model_index(cell)
 
     async def delete_programs(keys: list[str]) -> bool:
         for key in keys:
             request = DeleteProgram(0, 0, *split_program_key(key), arrived_at=arrived_at)
             try:
-                await owners.fetch(owners.locate(request, model_index), request, PASS_TIMEOUT_S)
+                await owners.fetch(owners.locate(request), request, PASS_TIMEOUT_S)
                 deletion.deleted_program_count += 1
             except HttpError as error:
                 if error.status not in (404, 410):

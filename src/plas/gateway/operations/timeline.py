@@ -8,7 +8,6 @@ from typing import Any
 from plas.gateway.authentication import DEFAULT_TENANT
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import HttpError
-from plas.gateway.model_search import select_error
 from plas.gateway.operations.collection import collect_stats, collect_usage
 from plas.protocol.calls import (
     Call,
@@ -68,6 +67,7 @@ def describe_call(call: Call) -> dict[str, Any]:
     fields = (
         "call_id",
         "status",
+        "model",
         "prompt_tokens",
         "cached_tokens",
         "output_tokens",
@@ -81,8 +81,8 @@ def describe_call(call: Call) -> dict[str, Any]:
     }
 
 
-async def _fetch_reply(gateway: Gateway, request: GetProgram | GetResults, model_index: int) -> Any:
-    cell = gateway.owners.locate(request, model_index)
+async def _fetch_reply(gateway: Gateway, request: GetProgram | GetResults) -> Any:
+    cell = gateway.owners.locate(request)
     return await gateway.owners.fetch(cell, request, PROGRAM_TIMEOUT_S)
 
 
@@ -102,22 +102,21 @@ async def _list_known_tenants(gateway: Gateway) -> list[str]:
 
 async def _find_programs(
     gateway: Gateway, tenants: list[str], program_id: str
-) -> dict[tuple[str, int], ProgramState]:
-    """Return the programs by tenant and model index. Raises `HttpError` if there is none."""
+) -> dict[str, ProgramState]:
+    """Return the programs by tenant. Raises `HttpError` if there is none."""
     errors: list[HttpError] = []
-    programs: dict[tuple[str, int], ProgramState] = {}
+    programs: dict[str, ProgramState] = {}
 
-    async def fetch_program(tenant: str, model_index: int) -> None:
-        request = GetProgram(0, 0, tenant, program_id)
+    async def fetch_program(tenant: str) -> None:
         try:
-            programs[tenant, model_index] = await _fetch_reply(gateway, request, model_index)
+            programs[tenant] = await _fetch_reply(gateway, GetProgram(0, 0, tenant, program_id))
         except HttpError as error:
             errors.append(error)
 
-    indexes = gateway.owners.model_routes.list_model_indexes("")
-    await asyncio.gather(*(fetch_program(tenant, i) for tenant in tenants for i in indexes))
+    await asyncio.gather(*map(fetch_program, tenants))
     if not programs:
-        raise select_error(errors)
+        # An outage precedes 410, and 410 precedes 404. A longer message describes rejections.
+        raise max(errors, key=lambda error: (error.status, len(error.message)))
     return programs
 
 
@@ -125,16 +124,14 @@ async def build_timeline(gateway: Gateway, tenant: str | None, program_id: str) 
     """Describe the last `MAX_TIMELINE_CALLS` final calls and the open calls of a program."""
     tenants = [tenant] if tenant else await _list_known_tenants(gateway)
     programs = await _find_programs(gateway, tenants, program_id)
-    # Of a program's models, show the one that has given it the most service.
-    tenant, model_index = min(programs, key=lambda key: (key[0], -programs[key].service_us))
-    other_tenants = sorted({name for name, _ in programs} - {tenant})
-    state = programs[tenant, model_index]
+    tenant, *other_tenants = sorted(programs)
+    state = programs[tenant]
     calls = {call.call_id: call for call in state.open_calls}
     final_count = state.call_count - len(state.open_calls)
     sequence = max(0, final_count - MAX_TIMELINE_CALLS)
     while sequence < final_count:
         request = GetResults(0, 0, tenant, program_id, sequence, final_count - sequence)
-        page: Results = await _fetch_reply(gateway, request, model_index)
+        page: Results = await _fetch_reply(gateway, request)
         calls |= {call.call_id: call for call in page.calls}
         sequence = page.calls[-1].sequence if page.calls else final_count
     ordered_calls = sorted(calls.values(), key=lambda call: call.timing.admitted_s)

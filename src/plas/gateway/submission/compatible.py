@@ -21,14 +21,12 @@ from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import PROXY_REQUEST_ID_HEADER, bind_call_id, is_sdk_retry
 from plas.gateway.large_bodies import check_body_size
 from plas.gateway.legacy import deliver_legacy_call
-from plas.gateway.model_routes import ROUTE_ERROR_CODES
 from plas.gateway.steps import Steps, run_steps
 from plas.gateway.submission.repeats import deliver_if_admitted, deliver_repeat
 from plas.gateway.tool_call_ids import decode_program_tag, find_program_tag
 from plas.protocol.call_keys import get_root
 from plas.protocol.calls import Error, Submit
 from plas.protocol.chat import ChatMessage
-from plas.protocol.models import RouteMode, RouteObstacle, RouteStep
 
 FULL_PROGRAM_RETRY_AFTER_S = 1.0
 
@@ -60,7 +58,6 @@ class Submission(CompletionSender):
     def _look_up_and_submit(self, request: CompletionRequest, submit: Submit) -> Steps[None]:
         if not self.has_generated_id and self.is_inferred and request.parent is None:
             yield from self._look_up_other_roots(request, submit)
-        submit.route_step = self._select_first_step(request)
         yield from self._submit(request, submit)
 
     def _look_up_rejected_request(self, rejection: HttpError) -> Steps[None]:
@@ -124,6 +121,8 @@ class Submission(CompletionSender):
                     f"but a header names program {program_id!r}"
                 )
             submit.program_id = self._select_parent_program()
+            table = self.gateway.owners.slot_map.model_table
+            submit.parent_model = table.get_model_name(parent.model_index)
             submit.body_mac = request.bind_body_mac(submit.body_mac, bool(self.find_fork_root()))
         if self.is_inferred:
             self._infer_program(request, submit)
@@ -165,20 +164,9 @@ class Submission(CompletionSender):
         root = select_root(self.tenant, self.call_id, self.identity.translate_opening(None))
         return build_successor_id(root, self.compute_call_digest())
 
-    def _select_first_step(self, request: CompletionRequest) -> RouteStep | None:
-        """Skip the steps in which no model can have the call, or a program that it extends."""
-        is_explicit, mode = self.explicit_program_id is not None, RouteMode.CREATE
-        if not self.has_generated_id or is_sdk_retry(self.headers):
-            mode = RouteMode.JOIN
-        elif is_explicit or self.session or request.parent or request.call.last_output:
-            mode = RouteMode.CONTINUE
-        return self.gateway.owners.model_routes.select_first_step(
-            self.model_name, mode, is_explicit
-        )
-
     def _submit(self, request: CompletionRequest, submit: Submit) -> Steps[None]:
         """Send `submit`, and again in each form that avoids the error of the previous one."""
-        first_submit, parent, can_try_source = submit, request.parent, True
+        parent, can_try_source = request.parent, True
         if parent is not None and self._needs_copy(parent, submit):
             # A result can outlive the text of its parent, which only an admission therefore reads.
             if not self.has_generated_id:
@@ -191,18 +179,10 @@ class Submission(CompletionSender):
             submit, code = replace(submit, request_id=0), error.code
             if error.stored_call is not None:
                 yield from deliver_repeat(self, error.stored_call)
-            elif code in ROUTE_ERROR_CODES:
-                step = self.gateway.owners.model_routes.select_next_step(
-                    self.model_name, submit.route_step, code, error.obstacle
-                )
-                self.call_id = first_submit.call_id
-                submit = replace(first_submit, request_id=0, route_step=step)
-                yield from self._submit(request, submit)
             elif code == "base_unknown" and submit.base_key:
                 submit = yield from self._add_whole_prompt(submit)
             elif code == "program_not_found" and submit.requires_program:
                 self._start_program(request, submit)
-                first_submit = submit
             elif code == "other_program":
                 can_try_source &= get_root(error.program_id) != get_root(submit.program_id)
                 self._move_to_program(submit, error.program_id)
@@ -216,13 +196,6 @@ class Submission(CompletionSender):
                 raise self.convert_error(error)
 
     def _needs_copy(self, parent: Parent, submit: Submit) -> bool:
-        step = submit.route_step
-        if step and (
-            step.mode == RouteMode.JOIN or step.obstacle == RouteObstacle.CALL_POSSIBLY_DELETED
-        ):
-            return False
-        if parent.model_index != (step.model_index if step else 0):
-            return True
         return bool(parent.new_instructions) or submit.program_id != parent.program_id
 
     def _copy_parent_prompt(self, parent: Parent, submit: Submit) -> Steps[Submit]:

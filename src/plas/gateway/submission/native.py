@@ -14,7 +14,6 @@ from plas.gateway.errors import build_request_error, decode_json
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.large_bodies import LargeBodyPacer, check_body_size
 from plas.gateway.message_fields import find_unknown_field
-from plas.gateway.model_routes import ROUTE_ERROR_CODES
 from plas.gateway.multiplex import MultiplexedExchange
 from plas.gateway.native_bodies import translate_call
 from plas.gateway.pending import Operation, Resubmitter
@@ -60,15 +59,7 @@ class NativeSubmission(CallSender):
             if self.identify():
                 yield from deliver_if_admitted(self, [self._program_id], rejection)
             raise
-        owners = self.gateway.owners
-        submit.route_step = owners.model_routes.select_first_step(self.model_name)
         error: Error = yield self.send(submit)
-        while error.code in ROUTE_ERROR_CODES:
-            step = owners.model_routes.select_next_step(
-                self.model_name, submit.route_step, error.code, error.obstacle
-            )
-            submit = msgspec.structs.replace(submit, request_id=0, route_step=step)
-            error = yield self.send(submit)
         if error.stored_call is not None:
             yield from deliver_repeat(self, error.stored_call)
         raise self.convert_error(error)
@@ -110,6 +101,6 @@ class NativeSubmission(CallSender):
         owners, exchange, operation = self.gateway.owners, self.exchange, self._create_operation()
         if isinstance(exchange, MultiplexedExchange):
             request.connection_id = exchange.channel.connection_id
-        cell = owners.locate(request, self.model_index)
+        cell = owners.locate(request)
         owners.start(operation, cell, request, self._wait_s, len(self.body), on_error)
         exchange.on_disconnect = partial(owners.cancel, operation)

@@ -9,13 +9,7 @@ from plas.scheduler.core import model_selection, submission
 from plas.scheduler.core.aliases import Aliases, AliasTarget
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.lifecycle import Lifecycle
-from plas.scheduler.core.model_names import (
-    adds_model_name,
-    find_resubmission_hash,
-    record_model_name,
-)
 from plas.scheduler.core.programs import Programs
-from plas.scheduler.core.route_check import check_route, continues_retired_part
 from plas.scheduler.core.state import OpenCall, Program, Waiter
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import RequestError
@@ -86,10 +80,6 @@ class Admission:
 
     def admit_call(self, program: Program, request: Submit, waiter: Waiter, now: float) -> None:
         """Open the call of `request`, or raise `RequestError` and at most renew the program."""
-        table = self._pools.route_table
-        if continues_retired_part(table, program, request):
-            self._programs.renew_retention(program, now)
-        check_route(table, program, request)
         if request.requires_program and not (program.call_count or program.is_deleted):
             raise RequestError("program_not_found", f"program {program.program_id!r} is unknown")
         if error := submission.find_program_error(program, request, self._limits):
@@ -104,7 +94,6 @@ class Admission:
             program.is_inferred or not program.call_count
         )
         program.retains_prompts |= request.retains_prompt
-        record_model_name(program, request)
         model_selection.bind_alias(program, request.model_name, pool.model)
         program.call_count += 1
         pool.counters.calls_admitted += 1
@@ -130,24 +119,16 @@ class Admission:
     ) -> None:
         """Bind a further alias of an admitted call, so that a rollout cannot redirect it."""
         pool = model_selection.check_repeated_call(self._pools, program, request, call)
-        binds_alias = pool and model_selection.needs_binding(
+        if pool is None or not model_selection.needs_binding(
             program, request.model_name, pool.model
-        )
-        adds_name = adds_model_name(self._pools.route_table, program, request)
-        resubmission_hash = find_resubmission_hash(program, request)
-        if not (binds_alias or adds_name or resubmission_hash):
+        ):
             return
         if program.is_live:
             self._commits.mark_changed(program)
         else:
             submission.reserve_snapshot(self._commits, program)
             self._programs.unload(program, now)
-        if pool is not None:
-            model_selection.bind_alias(program, request.model_name, pool.model)
-        if adds_name:
-            record_model_name(program, request)
-        if resubmission_hash:
-            program.resubmission_hashes += (resubmission_hash,)
+        model_selection.bind_alias(program, request.model_name, pool.model)
 
     def _build_call(
         self, program: Program, pool: ModelPool, request: Submit, now: float

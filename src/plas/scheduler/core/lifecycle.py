@@ -36,7 +36,6 @@ from plas.scheduler.core.state import (
     Program,
 )
 from plas.scheduler.core.submission import find_prompt_overflow
-from plas.scheduler.core.tombstones import build_tombstone
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.log.purge import LogPurge
 from plas.scheduler.log.records import CallSummary
@@ -120,8 +119,6 @@ class Lifecycle:
 
     def delete_program(self, program: Program, now: float) -> None:
         program.is_finished = program.is_deleted = True
-        if not program.is_inferred:
-            program.deleted_id_hashes = build_tombstone(program)
         self._waiters.end_program(program)
         self._abandoned.discard_program(program)
         self._log_purge.record_deletion(program.tenant)

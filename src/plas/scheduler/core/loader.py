@@ -217,6 +217,4 @@ def _build_lookup(request: ProgramRequest, program_key: str) -> Submit:
     """Return `request` as a resubmission to the program that has admitted its call."""
     assert type(request) is Submit
     program_id = split_program_key(program_key)[1]
-    lookup = replace(request, program_id=program_id, is_inferred=False, is_lookup=True, alias=b"")
-    lookup.is_indexed = True
-    return lookup
+    return replace(request, program_id=program_id, is_inferred=False, is_lookup=True, alias=b"")

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from plas.protocol.call_keys import hash_id
 from plas.protocol.calls import Submit
 from plas.scheduler.core.state import ANY_ALIAS, OpenCall, Program
 from plas.scheduler.core.submission import RequestError, find_call
@@ -53,10 +54,35 @@ def check_repeated_call(
     selected = _find_pool(pools, program, request)
     if selected is None or selected is pool:
         return selected
-    if request.request_hash and request.request_hash == known.request_hash:
+    if hash_id(name) == known.model_name_hash:  # A retirement has bound the alias again.
         return None
     message = f"call {request.call_id!r} was already submitted to the model {pool.model!r}"
     raise RequestError("call_id_reused", message)
+
+
+def check_only_model(pools: ModelPools, program: Program, name: str) -> None:
+    """Raise `RequestError` unless `name` is empty or selects the model of all calls of `program`.
+
+    Releases 0.3.0 and 0.4.0 limited a finish or a deletion to the calls of the named model.
+    """
+    if not name:
+        return
+    models = {model or pools.first.model for model in program.members}
+    selected_models = {name}
+    if pools.get_served(name) is None:
+        if (bound_model := _get_bound_model(program, name)) is not None:
+            selected_models.add(bound_model or pools.first.model)
+        elif name not in models and (pool := pools.resolve_name(name)):
+            selected_models.add(pool.model)
+    if models.isdisjoint(selected_models):
+        message = f"program {program.program_id!r} has no call for the model {name!r}"
+        raise RequestError("program_not_found", message)
+    if other_models := sorted(models - selected_models):
+        raise RequestError(
+            "model_required",
+            f"program {program.program_id!r} also has calls in the models {other_models}; omit "
+            "the query parameter `model` to finish or delete the whole program",
+        )
 
 
 def _get_bound_model(program: Program, name: str) -> str | None:

@@ -11,11 +11,11 @@ from plas.scheduler.core.dormant_cache import DormantCache
 from plas.scheduler.core.history import decode_summary
 from plas.scheduler.core.lost_data import build_lost_program, is_program_lost
 from plas.scheduler.core.state import ANY_ALIAS, PoolMember, Program
-from plas.scheduler.core.submission import UNRECORDED_MODEL_NAME
 from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.log.records import (
     PACKED_LOCATION,
+    UNRECORDED_MODEL_NAME,
     CallSummary,
     MemberRecord,
     ProgramRecord,
@@ -40,9 +40,7 @@ def restore_dormant_program(stored: StoredProgram, now: float) -> Program:
     if is_program_lost(stored):
         return build_lost_program(key, now)
     if stored.status == ProgramStatus.DELETED:
-        program = Program(key, *split_program_key(key), now, now, is_finished=True, is_deleted=True)
-        program.deleted_id_hashes = stored.state
-        return program
+        return Program(key, *split_program_key(key), now, now, is_finished=True, is_deleted=True)
     snapshot = decode_snapshot(stored.state)
     return restore_program(key, snapshot, list(map(decode_summary, snapshot.summaries)), now)
 
@@ -84,8 +82,6 @@ def restore_program(
         is_inferred=record.is_inferred,
         has_ended=record.has_ended,
         session_alias=record.session_alias,
-        model_names=record.model_names,
-        resubmission_hashes=record.resubmission_hashes,
         claimants=record.claimants,
         members={
             member.model: PoolMember(tenant, program_id, *msgspec.structs.astuple(member))

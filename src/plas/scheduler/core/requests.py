@@ -7,7 +7,7 @@ from plas.protocol import calls
 from plas.protocol.call_keys import get_root
 from plas.protocol.calls import ProgramRequest, Wait
 from plas.protocol.engines import Poll
-from plas.scheduler.core import route_check, submission
+from plas.scheduler.core import model_selection, submission
 from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.admission import Admission
 from plas.scheduler.core.call_index import get_call_digest
@@ -16,7 +16,6 @@ from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import decode_call, select_page
 from plas.scheduler.core.late_changes import LateChanges
 from plas.scheduler.core.lifecycle import Lifecycle
-from plas.scheduler.core.model_names import build_call_match
 from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.prompt_read import plan_prompt_reads
 from plas.scheduler.core.reads import build_loss_error
@@ -73,19 +72,10 @@ class RequestHandler:
     def serve_request(
         self, peer: int, request: ProgramRequest, program: Program, now: float
     ) -> None:
-        request_type, table = type(request), self._pools.route_table
-        model_index = self._pools.route_index
+        request_type = type(request)
         try:
-            route_check.check_search(table, model_index, program, request)
-            if type(request) is calls.FindCall and (program.call_count or program.is_deleted):
-                self._commits.add_reply(
-                    peer, build_call_match(table, model_index, program, request)
-                )
-                return
             # The call index lacks the ID of an inferred call, so a successor can admit it.
             if program.is_deleted and not (type(request) is calls.Submit and request.is_inferred):
-                if type(request) is calls.Submit and not request.is_indexed:
-                    route_check.check_deleted_program(table, program, request)
                 reply = build_deleted_error(request.request_id, request.program_id)
                 self._commits.add_reply(peer, reply)
                 return
@@ -114,7 +104,6 @@ class RequestHandler:
             target = program
         if request.is_inferred or request.is_lookup:
             waiter.program_id = target.program_id
-        route_check.check_call_name(self._pools.route_table, target, request)
         call = submission.find_submitted_call(target, request)
         if call is not None:
             if request.retry_key:
@@ -228,14 +217,6 @@ class RequestHandler:
             self._commits.add_reply(peer, calls.Results(request.request_id, []))
 
     def _get_program(self, peer: int, request: calls.Request, program: Program, now: float) -> None:
-        is_renewal = type(request) is calls.GetProgram and request.renews_retention
-        if is_renewal and not (program.is_finished or program.is_inferred):
-            if program.is_live:
-                self._programs.renew_retention(program, now)
-            else:  # Its row gets the current time. As a live program, it would use capacity.
-                submission.reserve_snapshot(self._commits, program)
-                self._programs.unload(program, now)
-                program.active_uptime_s = None
         scan_length = OPEN_CALL_SCAN_LENGTH * len(program.open_calls)
         submission.reserve_scan(self._commits, program, scan_length)
         state = calls.ProgramState(
@@ -258,6 +239,7 @@ class RequestHandler:
     def _finish_program(
         self, peer: int, request: calls.FinishProgram, program: Program, now: float
     ) -> None:
+        model_selection.check_only_model(self._pools, program, request.model_name)
         if not program.is_finished:
             self._late_changes.check_change(request)
             if not program.is_live:
@@ -270,6 +252,7 @@ class RequestHandler:
     def _delete_program(
         self, peer: int, request: calls.DeleteProgram, program: Program, now: float
     ) -> None:
+        model_selection.check_only_model(self._pools, program, request.model_name)
         self._late_changes.check_change(request)
         submission.reserve_snapshot(self._commits, program)
         self._lifecycle.delete_program(program, now)

@@ -15,6 +15,7 @@ from plas.protocol.calls import (
     MergeUsage,
     ProgramRequest,
     ShardUsage,
+    Submit,
     SupplyPrompt,
 )
 from plas.protocol.engines import Hello, ReportFrame
@@ -26,6 +27,7 @@ from plas.protocol.moves import (
     MoveOutcome,
     PurgeStalePrograms,
     PurgeTenantText,
+    Redirect,
     ResizeRequest,
 )
 from plas.protocol.settings import Limits, PolicySettings, TenantSettings
@@ -288,25 +290,25 @@ class Shard:
         for pool in self.pools:
             pool.policy.apply_limits()
 
-    @property
-    def tenant_limits(self) -> ModelPools:
-        """The holder of `min_token_share`."""
-        return self.pools
-
     def set_tenants(
         self, tenants: Mapping[str, TenantSettings], shard_share: float, now: float
     ) -> None:
         self.pools.set_tenants(tenants, shard_share, now)
 
-    def apply_model_table(self, table: ModelTable, cell: int, now: float) -> None:
-        self.pools.route_table, self.pools.route_index = table, table.get_model_index(cell)
-        if table.model_indexes:  # Each cell has one model.
-            table = ModelTable(table.version, (table.get_cell_model(cell),))
+    def apply_model_table(self, table: ModelTable, now: float) -> None:
         for call, reason in self.pools.apply_model_table(table, now):
             self.lifecycle.cancel_call(call, reason, now)
 
     def handle_request(self, peer: int, request: ProgramRequest, now: float) -> None:
-        if type(request) is CountTokens:
+        table = self.pools.table
+        if (
+            table
+            and isinstance(request, Submit | CountTokens)
+            and request.table_version > table.version
+        ):
+            # The gateway resends it after a pause, in which it forwards its table.
+            self._commits.add_reply(peer, Redirect(request.request_id, map_version=-1))
+        elif type(request) is CountTokens:
             self._counts.handle_request(peer, request, now)
         elif type(request) is SupplyPrompt:
             if (call := self.waiters.find_call(peer, request.request_id)) is not None:

@@ -105,9 +105,6 @@ class Program(msgspec.Struct, gc=False, eq=False):
     """How much longer its final calls took than they would have alone."""
     is_finished: bool = False
     is_deleted: bool = False
-    deleted_id_hashes: bytes = b""
-    """The state of its tombstone: `hash_id` of each call ID and model name. It is empty for an
-    inferred program, whose calls are in the call index, and before store schema 12."""
     is_live: bool = False
     """Whether its pools know it. A program that was loaded only to be read is not live."""
     open_calls: dict[str, "OpenCall"] = {}
@@ -143,10 +140,6 @@ class Program(msgspec.Struct, gc=False, eq=False):
     has_ended: bool = False
     """Set by `Submit.ends_program`. The program then takes no new inferred call."""
     session_alias: bytes = b""
-    model_names: tuple[str, ...] = ()
-    """The requested names for which it keeps the shard's model. If empty, it does so for all."""
-    resubmission_hashes: tuple[bytes, ...] = ()
-    """A `hash_call_name` for each further model name under which a call was acknowledged."""
     unstored_call_keys: list[bytes] = []
     """Its entries in the call index that have no row yet."""
     abandonments: dict[str, AbandonmentRecord] = {}

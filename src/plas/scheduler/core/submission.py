@@ -5,7 +5,6 @@ from itertools import islice
 from plas.protocol.call_keys import hash_id
 from plas.protocol.calls import CallHashes, Error, ErrorCode, PromptKey, Submit
 from plas.protocol.chat import measure_content
-from plas.protocol.models import RouteMode, RouteObstacle
 from plas.protocol.segments import SEGMENT_BYTES, find_context_overflow
 from plas.protocol.settings import Limits
 from plas.scheduler.core.call_index import get_call_digest
@@ -25,25 +24,15 @@ MAX_PROMPT_MESSAGES = 1 << 16
 # Nor does it bound the bytes of images, and a whole prompt is one read and one message.
 MAX_CONVERSATION_BYTES = 128 << 20
 
-UNRECORDED_MODEL_NAME = "<unrecorded>"
-"""Starts `Program.model_names` if the first calls ran while the fleet accepted any name."""
-
 
 class RequestError(Exception):
-    def __init__(
-        self,
-        code: ErrorCode,
-        message: str,
-        retry_after_s: float = 0.0,
-        obstacle: RouteObstacle = RouteObstacle.NONE,
-    ) -> None:
+    def __init__(self, code: ErrorCode, message: str, retry_after_s: float = 0.0) -> None:
         super().__init__(message)
         self.code = code
         self.retry_after_s = retry_after_s
-        self.obstacle = obstacle
 
     def build_reply(self, request_id: int) -> Error:
-        return Error(request_id, self.code, str(self), self.retry_after_s, obstacle=self.obstacle)
+        return Error(request_id, self.code, str(self), self.retry_after_s)
 
 
 class CallIdReusedError(RequestError):
@@ -88,27 +77,11 @@ def find_call(program: Program, call_id: str) -> OpenCall | CallSummary | None:
     return program.open_calls.get(call_id)
 
 
-def has_recorded_model_names(program: Program) -> bool:
-    return bool(program.model_names) and program.model_names[0] != UNRECORDED_MODEL_NAME
-
-
-def has_used_model_name(program: Program, name: str) -> bool:
-    """An empty `name`, like a program with a call of an unrecorded name, matches every name."""
-    return not name or name in program.model_names or not has_recorded_model_names(program)
-
-
 def find_submitted_call(program: Program, request: Submit) -> OpenCall | CallSummary | None:
     """Return the admitted call that `request` repeats, if any."""
     call = find_call(program, request.call_id)
     if call is None:
         return None
-    step = request.route_step
-    if (
-        step
-        and step.mode < RouteMode.CREATE
-        and not has_used_model_name(program, step.requested_name)
-    ):
-        raise RequestError("other_model", "this model has the call ID under another name")
     known = call.record if isinstance(call, OpenCall) else call
     if (known.body_hash, known.body_mac) != (request.body_hash, request.body_mac):
         raise CallIdReusedError(program, known)
@@ -187,7 +160,7 @@ def build_call_record(
         is_volatile=request.is_volatile,
         created_unix_s=request.created_unix_s,
         text_bytes=0 if request.is_volatile else measure_content(request.content),
-        model_name_hash=hash_id(request.route_step.requested_name) if request.route_step else b"",
+        model_name_hash=b"" if request.model_name == model else hash_id(request.model_name),
         model=model,
         model_name=request.model_name,
         request_hash=request.request_hash,

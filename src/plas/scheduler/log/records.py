@@ -20,6 +20,9 @@ PACKED_LOCATION = struct.Struct("<QII")
 Outages = tuple[tuple[float, float], ...]
 """The start and end of each interval in which a shard could not serve, in ascending order."""
 
+UNRECORDED_MODEL_NAME = "<unrecorded>"
+"""Starts `ProgramRecord.model_names` if the first calls ran while the fleet accepted any name."""
+
 State = TypeVar("State")
 
 
@@ -63,7 +66,7 @@ class CallRecord(Record):
     text_bytes: int = 0
     """The uncompressed size of the text at `prompt_location`. It is 0 before store schema 12."""
     model_name_hash: bytes = b""
-    """`hash_id` of its request's model name. Empty without a route, and before release 0.4.0."""
+    """`hash_id` of its request's model name. It can be empty if that is `model`."""
     model: str = ""
     """The model that runs the call. In every record, an empty model is the fleet's first one."""
     model_name: str = ""
@@ -157,11 +160,13 @@ class ProgramRecord(Record):
     reserved: str = ""
     """Store schema 9 has a value in this position."""
     model_names: tuple[str, ...] = ()
+    """The requested names, as releases 0.3.0 and 0.4.0 have recorded them."""
     abandonments: list[AbandonmentRecord] = []
     claimants: dict[str, str] = {}
     reserved_time: float | None = None
     """Store schemas 12 to 14 have a value in this position."""
     resubmission_hashes: tuple[bytes, ...] = ()
+    """Only release 0.4.0 has set it."""
     active_uptime_s: float | None = None
     members: list[MemberRecord] = []
     """In the order of their first calls. Empty before store schema 15."""

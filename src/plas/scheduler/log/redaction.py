@@ -70,5 +70,6 @@ class LogRedactor:
         return self._has_tombstone(shard, key) or (
             slot_map is not None
             and slot_map.resize is None
-            and slot_map.locate_key(key, self._cell) != (self._cell, shard)
+            and not slot_map.needs_migration()
+            and slot_map.locate_key(key) != (self._cell, shard)
         )

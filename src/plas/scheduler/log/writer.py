@@ -268,7 +268,7 @@ def _compute_purge_number(batch: Batch, transaction: Transaction) -> int:
 
 def _write_dormant_program(batch: Batch, program: Program) -> None:
     if program.is_deleted:
-        batch.programs.append((program.key, ProgramStatus.DELETED, program.deleted_id_hashes))
+        batch.programs.append((program.key, ProgramStatus.DELETED, b""))
         batch.dropped_results += [call.result_id for call in iterate_newest_first(program)]
     else:
         snapshot = ProgramSnapshot(_build_full_record(program), list(program.history.values()))
@@ -348,8 +348,6 @@ def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
         program.is_inferred,
         program.has_ended,
         program.session_alias,
-        model_names=program.model_names,
-        resubmission_hashes=program.resubmission_hashes,
         abandonments=list(program.abandonments.values()),
         claimants=program.claimants,
         active_uptime_s=program.active_uptime_s,

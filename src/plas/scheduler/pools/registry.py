@@ -28,9 +28,6 @@ class ModelPools:
         self.by_model: dict[str, ModelPool] = {}
         self.table: ModelTable | None = None
         """Without one, as in a simulation, the first engine names the only model."""
-        self.route_table: ModelTable | None = None
-        self.route_index = 0
-        """The whole table and the cell's model, while gateways route by model."""
         self._context = context
         self._tenants: tuple[Mapping[str, TenantSettings], float] = {}, 1.0
         self.min_token_share = 0.0
@@ -118,7 +115,7 @@ class ModelPools:
 
         While the first model has no name, the stored one remains.
         """
-        former_names = {model.name for models in table.former_models for model in models}
+        former_names = {model.name for models in table.replaced_models for model in models}
         self.table, previous = table, self._listed
         if not self.first.model and table.models[0].name:
             self._name_first_pool(table.models[0].name)

@@ -32,4 +32,4 @@ class DemandTransfer:
 
     def _compute_share(self) -> float:
         slot_map = self._guard.slot_maps.current
-        return slot_map.assignment.count_slots()[self._guard.address] / slot_map.count_model_slots()
+        return slot_map.assignment.count_slots()[self._guard.address] / slot_map.count_slots()

@@ -21,12 +21,12 @@ class SlotGuard:
         """`_ceded_keys` is incomplete for a resize that began in this map version or before it."""
 
     def owns_slot(self, key: str) -> bool:
-        return self.slot_maps.current.locate_key(key, self.address[0]) == self.address
+        return self.slot_maps.current.locate_key(key) == self.address
 
     def is_stale(self, key: str) -> bool:
         """Return whether the shard neither owns the slot of `key` nor is handing it over."""
         slot_map = self.slot_maps.current
-        slot = slot_map.compute_key_slot(key, self.address[0])
+        slot = slot_map.compute_key_slot(key)
         source = slot_map.get_source()
         return self.address not in (slot_map.assignment.get_shard(slot), source.get_shard(slot))
 
@@ -88,7 +88,7 @@ class SlotGuard:
         slot_map, absent_keys = self.slot_maps.current, self._absent_keys
         if (resize := slot_map.resize) is None:
             return None
-        source = resize.source.get_shard(slot_map.compute_key_slot(key, self.address[0]))
+        source = resize.source.get_shard(slot_map.compute_key_slot(key))
         knows_program = is_present or (resize.resize_id, key) in absent_keys
         knows_call = not call_keys or (resize.resize_id, call_keys) in absent_keys
         if source == self.address or (knows_program and knows_call):

@@ -142,14 +142,14 @@ class SchedulerServer:
 
     def _configure_shards(self) -> None:
         slot_map = self.slot_maps.current
-        slot_counts, total_count = slot_map.assignment.count_slots(), slot_map.count_model_slots()
+        slot_counts, total_count = slot_map.assignment.count_slots(), slot_map.count_slots()
         removed_counts = slot_map.count_removed_slots()
         with self._stop_on_error():
             for index, shard in self.shards.items():
                 shard_share = slot_counts[self._cell, index] / total_count
                 removed_share = removed_counts[self._cell, index] / total_count
-                shard.tenant_limits.min_token_share = removed_share
-                shard.apply_model_table(slot_map.model_table, self._cell, self.read_clock())
+                shard.pools.min_token_share = removed_share
+                shard.apply_model_table(slot_map.model_table, self.read_clock())
                 shard.set_limits(self._config.limits)
                 shard.set_tenants(self._config.tenants, shard_share, self.read_clock())
 

@@ -3,9 +3,11 @@
 import logging
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ClusterConfig, ConfigError
-from plas.runtime.models import apply_model_table, omit_added_models, plan_model_table
+from plas.runtime.models import plan_model_table
 from plas.scheduler.core.shard import Shard
 
 logger = logging.getLogger(__name__)
@@ -32,7 +34,7 @@ class ModelPublisher:
         if not (current_table.version or shards):
             return None  # A shard can have stored the name of the first model.
         stored_names = [shard.pools.first.model for shard in shards]
-        if not (current_table.version or any(config.group_cells_by_model())):
+        if not (current_table.version or config.list_model_names()):
             stored_names += [
                 e.spec.model for shard in shards for e in shard.pools.iterate_engines()
             ]
@@ -41,11 +43,11 @@ class ModelPublisher:
         stored_name = next(filter(None, stored_names), "")
         has_served = any(shard.epoch > 1 for shard in shards)
         try:
-            table = plan_model_table(slot_map, config, stored_name, has_served)
+            table = plan_model_table(current_table, config, stored_name, has_served)
         except ConfigError as error:
             logger.error("keeping the previous models: %s", error)
             table = current_table
-        is_rollback = table.models in current_table.former_models and table is not current_table
+        is_rollback = table.models in current_table.replaced_models and table is not current_table
         if is_rollback and not self._allows_rollback:
             logger.warning(
                 "keeping the fleet's models, which have replaced those of the configuration file; "
@@ -55,6 +57,4 @@ class ModelPublisher:
         if table is current_table:
             self._pending_config = None
             return None
-        if slot_map.resize is not None and len(table.models) > len(current_table.models):
-            table = omit_added_models(table, current_table)
-        return None if table is current_table else apply_model_table(slot_map, table, config)
+        return replace(slot_map, version=slot_map.version + 1, model_table=table)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import CellEntry, SlotMap, SlotMapCache, has_missed_change
-from plas.runtime.config import ClusterConfig
+from plas.runtime.config import ClusterConfig, ConfigError
 from plas.store.interface import StoreUnavailableError
 from plas.store.rollback import RollbackDetector
 
@@ -98,6 +98,11 @@ class StoredSlotMap(SlotMapCache):
             slot_map.version, body, slot_map.get_shard_count(self._cell)
         )
         stored = msgspec.msgpack.decode(body, type=SlotMap) if body else self.current
+        if stored.needs_migration():
+            raise ConfigError(
+                f"the store of cell {self._cell} is from a release that gave each model its own "
+                "cells; migrate the fleet first"
+            )
         if not self._has_loaded:
             self._has_loaded = True
             stored = replace_addresses(stored, self._configured_cells, self._cell)

@@ -24,10 +24,11 @@ export function drawHealth(notices) {
 export function listNotices({ cells, models, cluster, resize_step: resizeStep, state_descriptions: descriptions }) {
   const sumCells = (field) => cells.reduce((total, cell) => total + cell[field], 0);
   const listNames = (noun, names) => `${noun}${names.length > 1 ? "s" : ""} ${names.join(", ")}`;
-  const nameLocation = (affected) => {
-    if (models.length > 1) return ` in ${listNames("model", [...new Set(affected.map((cell) => cell.model))])}`;
-    return cells.length > 1 ? ` in ${listNames("cell", affected.flatMap((cell) => cell.cells))}` : "";
-  };
+  const listModels = (isAffected) => (models.length > 1 ? models.filter(isAffected).map((item) => item.model) : []);
+  const nameLocation = (affected, modelNames = []) => [
+    ...(modelNames.length ? [` in ${listNames("model", modelNames)}`] : []),
+    ...(cells.length > 1 ? [` in ${listNames("cell", affected.flatMap((cell) => cell.cells))}`] : []),
+  ].join("");
   const notices = [];
   const failed = cells.filter((cell) => cell.unavailable_shard_count);
   if (failed.length) {
@@ -35,6 +36,8 @@ export function listNotices({ cells, models, cluster, resize_step: resizeStep, s
     const counts = `${sumCells("unavailable_shard_count")} of ${sumCells("shard_count")}`;
     notices.push([`${counts} shards unavailable: ${causes}${nameLocation(failed)}`, "failing"]);
   }
+  const stopped = listModels((item) => item.state === "no_engines" && !item.engine_count);
+  if (stopped.length) notices.push([`No engine can serve ${listNames("model", stopped)}`, "failing"]);
   const incomplete = cells.filter((cell) => cell.missing_engine_count);
   if (incomplete.length) {
     const missingCount = sumCells("missing_engine_count");
@@ -49,10 +52,12 @@ export function listNotices({ cells, models, cluster, resize_step: resizeStep, s
   const degraded = cells.filter((cell) =>
     cluster.replicated_stores.some((store) => store.unready_member_count && cell.cells.includes(store.cell)));
   if (degraded.length) notices.push([`A store member is not ready for a failover${nameLocation(degraded)}`, "warning"]);
-  const overloaded = cells.filter((cell) => cell.overload_reason && cell.overload_reason !== "no_engines");
+  const isOverloaded = (item) => item.overload_reason && item.overload_reason !== "no_engines";
+  const overloaded = cells.filter(isOverloaded);
   if (overloaded.length) {
     const reason = describeReason(overloaded[0].overload_reason);
-    notices.push([`Overloaded${nameLocation(overloaded)}: rejecting new programs (${reason})`, "warning"]);
+    const location = nameLocation(overloaded, listModels(isOverloaded));
+    notices.push([`Overloaded${location}: rejecting new programs (${reason})`, "warning"]);
   }
   if (resizeStep) notices.push([`Resizing: ${resizeStep}`, "notice"]);
   return notices.length ? notices : [["All shards serving", "healthy"]];

@@ -66,11 +66,8 @@ export function drawParts({ models, cells, cluster, scope_cells: scopeCells, sta
     "#Needed": (row) => formatCount(row.desired_engine_count),
     "#Utilization": (row) => formatPercent(row.utilization),
   };
-  const getModel = (row) => row.model || "–";
-  drawTable("models", models, { "Model": getModel, ...summaryColumns }, getSeverity);
-  drawTable("cells", cells, {
-    "Cell": (row) => row.cells[0], ...summaryColumns, ...(models.length > 1 && { "Model": getModel }),
-  }, getSeverity);
+  drawTable("models", models, { "Model": (row) => row.model || "–", ...summaryColumns }, getSeverity);
+  drawTable("cells", cells, { "Cell": (row) => row.cells[0], ...summaryColumns }, getSeverity);
   const formatField = (field) => (row) => (row.owner === null ? UNKNOWN : formatCount(row[field]));
   drawTable("shards", cluster.shards.filter((row) => scopeCells.includes(row.cell)), {
     "Cell": (row) => row.cell,
