@@ -13,8 +13,9 @@ from plas.admin.recover import RecoveryOptions, recover_fleet
 from plas.admin.recovery_plan import Loss
 from plas.cli.options import parse_non_negative_int
 from plas.deploy.data_directory import CONFIG_FILE
+from plas.deploy.reload_status import find_launcher
 from plas.deploy.topology import DEFAULT_DATA_DIR
-from plas.runtime.config import load_config
+from plas.runtime.config import ConfigError, load_config
 from plas.runtime.logs import configure_logging
 
 
@@ -45,6 +46,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     configure_logging("info")
+    if arguments.config is None:
+        try:
+            find_launcher(arguments.data_dir)
+        except ConfigError as error:
+            raise ConfigError(f"{error}; start it with `plas up --clear-rollback`") from error
     config_path = arguments.config or arguments.data_dir / CONFIG_FILE
     options = RecoveryOptions(Loss.ANY if arguments.accept_loss else Loss.NONE, arguments.lost_cell)
     slot_map = uvloop.run(recover_fleet(load_config(config_path), config_path, options, print))

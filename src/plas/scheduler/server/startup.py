@@ -31,7 +31,7 @@ class StartupCheck:
         self._links: dict[int, Directory] = {}
         self._tasks: list[asyncio.Task[None]] = []
         self._started_at: float | None = None
-        self._has_warned = False
+        self._logged_level = logging.NOTSET
 
     async def poll(self, membership: Membership) -> bool:
         """Return whether the store may be served. Raises the errors of `Store`."""
@@ -49,9 +49,11 @@ class StartupCheck:
         # A position file can have a map that a recovery has replaced, so it stops no added cell.
         if not is_initial_cell and (has_serving_cell or slot_maps.can_store_offer()):
             await slot_maps.store_offer()
-        if waited_s >= WARNING_DELAY_S and not self._has_warned:
-            self._has_warned = True
-            logger.warning(
+        level = logging.WARNING if waited_s >= WARNING_DELAY_S else logging.INFO
+        if level > self._logged_level:
+            self._logged_level = level
+            logger.log(
+                level,
                 "the store of cell %d is empty, and waits for %s; if it has had data, bring that "
                 "back, or run `plas recover`",
                 self._cell,
