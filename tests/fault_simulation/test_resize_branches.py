@@ -8,8 +8,7 @@ import pytest
 from plas.gateway import owners
 from plas.gateway.moves import move_program
 from plas.protocol.moves import ImportProgram
-from plas.scheduler.resize import slot_guard
-from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.log import transferred_keys
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.fleet.http_client import HttpClient
 from tests.fault_simulation.test_resize_continuity import (
@@ -51,9 +50,20 @@ def send_branch(fleet, messages):
     return HttpClient(fleet, "t", random.Random(0)).fetch(request)
 
 
-def test_branch_with_a_call_id_joins_the_program_that_runs_in_the_source(start_fleet, monkeypatch):
+def restart_schedulers(fleet):
+    for name in list(fleet.processes):
+        if name.startswith("scheduler"):
+            fleet.restart_process(name)
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_branch_with_a_call_id_joins_the_program_that_runs_in_the_source(
+    start_fleet, monkeypatch, has_takeover
+):
     fleet = start_fleet()
     conversations, program_ids = start_resize_during_calls(fleet, monkeypatch)
+    if has_takeover:
+        restart_schedulers(fleet)
 
     def send_branches():
         replies = [fleet.run_command(send_branch(fleet, messages)) for messages in conversations]
@@ -67,15 +77,16 @@ def test_branch_with_a_call_id_joins_the_program_that_runs_in_the_source(start_f
     assert send_branches() == bodies
 
 
-@pytest.mark.parametrize("source_state", ["intact", "restarted", "full"])
+@pytest.mark.parametrize("source_state", ["intact", "restarted", "untracked", "full"])
 def test_only_one_shard_admits_a_call_id(start_fleet, monkeypatch, source_state):
     """The source reports the ID as absent for a request without its alias, then gets the branch."""
     fleet = start_fleet()
     conversations, _ = start_resize_during_calls(fleet, monkeypatch)
     held_moves, held_move_counts = [], []
 
-    def reset_guard(guard, _move):
-        SlotGuard.__init__(guard, guard.address, guard.slot_maps)
+    def reset_keys(keys, *_arguments):
+        """Act as an owner whose log is from before release 0.5.0."""
+        transferred_keys.TransferredKeys.__init__(keys, keys._slot_maps)
 
     async def move_and_hold(fetch, move):
         async def fetch_after_release(cell, request):
@@ -93,27 +104,18 @@ def test_only_one_shard_admits_a_call_id(start_fleet, monkeypatch, source_state)
         while not (held_moves or first.done()):
             await asyncio.sleep(0.01)
         held_move_counts.append(len(held_moves))
+        if source_state == "restarted":
+            fleet.simulation.call_at(fleet.simulation.now, restart_schedulers, fleet)
+            await asyncio.sleep(0.01)
         second = await send_branch(fleet, messages)
         held_moves[:] = [None]
         return sorted([(await first).status, second.status])
 
     monkeypatch.setattr(owners, "move_program", move_and_hold)
-    if source_state == "restarted":
-        monkeypatch.setattr(SlotGuard, "cede_call", reset_guard)
+    if source_state == "untracked":
+        monkeypatch.setattr(transferred_keys.TransferredKeys, "add", reset_keys)
     elif source_state == "full":
-        monkeypatch.setattr(slot_guard, "MAX_CEDED_KEY_COUNT", 0)
+        monkeypatch.setattr(transferred_keys, "MAX_KEY_COUNT", 0)
     for messages in conversations:
         assert fleet.run_command(send_copies(messages)) == [200, 422]
     assert any(held_move_counts)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ceded call keys are not logged")
-def test_branch_with_a_call_id_joins_its_program_after_a_takeover(start_fleet, monkeypatch):
-    find_redirect = SlotGuard.find_redirect
-
-    def find_redirect_as_new_owner(guard, *arguments, **options):
-        guard._untracked_version = guard.slot_maps.current.version
-        return find_redirect(guard, *arguments, **options)
-
-    monkeypatch.setattr(SlotGuard, "find_redirect", find_redirect_as_new_owner)
-    test_branch_with_a_call_id_joins_the_program_that_runs_in_the_source(start_fleet, monkeypatch)

@@ -73,7 +73,6 @@ def test_body_that_is_no_repeat_is_rejected_unread(start_scripted, path, headers
     assert request.read_error() == (413, "body_too_large")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the former limit is not stored")
 def test_repeat_above_the_default_limit_passes_after_a_restart(tmp_path):
     def send_call():
         with LocalCluster(tmp_path / "data", "--engines", 1, "--config", config_path) as cluster:
@@ -86,7 +85,6 @@ def test_repeat_above_the_default_limit_passes_after_a_restart(tmp_path):
     content = json.dumps(BODIES["/v1/chat/completions"]) + " " * Limits().body_bytes
     config_path = tmp_path / "config.toml"
     config_path.write_text(f"[limits]\nbody_bytes = {2 * Limits().body_bytes}\n")
-    if (status := send_call()) != 200:
-        pytest.fail(f"the first request got status {status}")
+    assert send_call() == 200
     config_path.write_text(f"[limits]\nbody_bytes = {Limits().body_bytes}\n")
     assert send_call() == 200

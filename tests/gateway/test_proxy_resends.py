@@ -1,4 +1,4 @@
-"""A proxy's resend joins its call, which is still one without a client's ID."""
+"""Resends and retries of a call without a client's ID."""
 
 import threading
 
@@ -48,3 +48,16 @@ def test_resend_after_the_cancellation_of_its_call_is_retryable(scripted):
     submit = scripted.owner.receive(calls.Submit)
     scripted.owner.send_call(submit, "cancelled", error=calls.ABANDONED_CAUSE)
     assert request.read_error() == (503, "call_cancelled")
+
+
+def test_next_owner_learns_of_a_request_that_ended_without_its_result(scripted):
+    request = scripted.send("POST", CHAT, build_body("a") | {"stream": True})
+    scripted.owner.send_call(submit := scripted.owner.receive(calls.Submit), "running")
+    scripted.owner.send_text(submit, 0, "a")
+    request.read_head().close()
+    request.close()
+    scripted.owner.receive(calls.Unsubscribe)
+    scripted.fail_over()
+    report = scripted.standby.receive(calls.AbandonCall)
+    assert (report.program_id, report.retry_key) == (submit.program_id, submit.retry_key)
+    assert report.call_id == report.claimant == submit.call_id

@@ -6,6 +6,7 @@ from unittest.mock import Mock
 from plas.deploy.policies import create_policy
 from plas.protocol.slots import CellEntry, SlotMapCache, build_initial_map
 from plas.scheduler.core.shard import Shard
+from plas.scheduler.log.transferred_keys import TransferredKeys
 from plas.scheduler.resize.slot_guard import SlotGuard
 from tests.scheduler import shard_harness
 
@@ -23,4 +24,5 @@ def patch_slot_guard(monkeypatch):
     """Give the shards of later harnesses a guard that redirects no request."""
     slot_maps = SlotMapCache(build_initial_map([CellEntry(1)]))
     guard = Mock(address=(0, 0), slot_maps=slot_maps, **{"find_redirect.return_value": None})
+    guard.transferred_keys = TransferredKeys(slot_maps)
     monkeypatch.setattr(shard_harness, "Shard", partial(shard_harness.Shard, guard=guard))

@@ -17,6 +17,14 @@ def finish_without_commit(harness):
     harness.shard.handle_frame(harness.host.build_frame(build_finished(dispatch)), harness.now)
 
 
+def submit_after_takeover(harness, call_id, is_retry=True):
+    """Return the ID of the request's call. A retry waits for the gateways' reports."""
+    replies = submit(harness, call_id, is_retry=is_retry)
+    if not replies:
+        harness.advance(2, harness.host)
+    return get_call_id(replies[0])
+
+
 def get_call_id(reply):
     return (reply.call if isinstance(reply, calls.CallState) else reply).call_id
 
@@ -85,7 +93,7 @@ def test_one_retry_joins_an_abandoned_call_after_a_takeover(
     for call_id, expected_id in (("retry", "first"), ("other-client", "other-client")):
         harness.restart()
         harness.advance(delay_s, harness.host)
-        assert get_call_id(submit(harness, call_id, is_retry=has_ended)[0]) == expected_id
+        assert submit_after_takeover(harness, call_id, is_retry=has_ended) == expected_id
 
 
 def test_ended_program_leaves_memory_after_the_retry_window(harness):
@@ -94,7 +102,7 @@ def test_ended_program_leaves_memory_after_the_retry_window(harness):
     harness.advance(RETRY_WINDOW_S + 1, harness.host)
     assert not harness.shard.programs.live
     harness.restart()
-    assert get_call_id(submit(harness, "retry", is_retry=True)[0]) == "retry"
+    assert submit_after_takeover(harness, "retry") == "retry"
 
 
 def test_retry_joins_a_call_that_ended_while_its_gateway_was_paused(harness):
@@ -113,7 +121,7 @@ def test_paused_gateway_that_returns_before_a_retry_keeps_its_result(harness):
     harness.host.complete_next()
     assert resend(harness, "first")[0].call.status == "completed"
     harness.restart()
-    assert get_call_id(submit(harness, "retry", is_retry=True)[0]) == "retry"
+    assert submit_after_takeover(harness, "retry") == "retry"
 
 
 @pytest.mark.parametrize("has_takeover", [False, True])
@@ -158,7 +166,7 @@ def test_retry_does_not_join_a_result_that_a_resize_has_purged(
         harness.restart()
     harness.shard.handle_resize_request(GATEWAY_PEER, PurgeProgram(-2, 0, move), harness.now)
     harness.commit()
-    assert isinstance(submit(harness, "retry", is_retry=True)[0], calls.Admitted)
+    assert submit_after_takeover(harness, "retry") == "retry"
 
 
 @pytest.mark.parametrize(("takeover_count", "replay_s"), [(1, 0), (2, 0), (1, 5)])
@@ -170,7 +178,7 @@ def test_connected_client_keeps_its_call_at_a_takeover(harness, takeover_count, 
     other_replies = submit(harness, "other-client", is_retry=True)
     harness.advance(1.5, harness.host)
     assert resend(harness, "first") == []
-    harness.advance(0.25, harness.host)
+    harness.advance(0.5, harness.host)
     assert get_call_id(other_replies[0]) == "other-client"
 
 
@@ -273,3 +281,25 @@ def test_retry_finds_its_program_until_the_import(build_harness, monkeypatch, is
     retry_id = f"program-first{SUCCESSOR_SEPARATOR}retry"
     fields = {"call_keys": (bytes(16),), "retry_key": b"body", "is_retry": True}
     assert export_program(retry_id, **fields) == ("retried" if is_exported else "other_program")
+
+
+@pytest.mark.parametrize("ends_program", [False, True])
+@pytest.mark.parametrize("is_reported", [False, True])
+def test_retry_joins_a_result_of_a_failed_owner_if_its_gateway_reports_it(
+    harness, ends_program, is_reported
+):
+    def report_abandonment():
+        harness.program_id = "program-first"
+        harness.send(calls.AbandonCall, "first", "first", b"body")
+
+    submit(harness, "first", ends_program=ends_program)
+    harness.host.complete_next()
+    harness.restart()
+    replies = submit(harness, "retry", is_retry=True)  # It can come through another gateway.
+    if is_reported:
+        report_abandonment()
+    harness.advance(3, harness.host)
+    assert get_call_id(replies[0]) == ("first" if is_reported else "retry")
+    if is_reported:
+        report_abandonment()
+    assert get_call_id(submit(harness, "second-retry", is_retry=True)[0]) == "second-retry"

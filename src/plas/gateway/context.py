@@ -7,6 +7,8 @@ import ssl
 from collections.abc import Callable, Coroutine
 from typing import Any
 
+from msgspec.structs import replace
+
 from plas.gateway.authentication import Authenticator
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.http.router import ErrorSender, Router
@@ -18,7 +20,6 @@ from plas.gateway.prompts import PromptEncoder
 from plas.gateway.timers import TimerWheel
 from plas.gateway.tracing import assign_request_ids, log_access
 from plas.protocol.multiplex import SHED_HEADER
-from plas.protocol.settings import Limits
 from plas.runtime.config import ClusterConfig
 from plas.runtime.security import renew_server_context
 
@@ -45,6 +46,7 @@ class Gateway:
         self.tls_context: ssl.SSLContext | None = None
         self.monitors: list[Callable[[], Coroutine[Any, Any, None]]] = []
         """Loops that poll the shards, which the gateway's process runs while it serves."""
+        self.owners.on_slot_map_change = self._apply_slot_map
         self.apply_config(config)
 
     def apply_config(self, config: ClusterConfig) -> None:
@@ -70,10 +72,7 @@ class Gateway:
         )
         self.server.limits = HttpLimits(
             body_bytes=config.limits.body_bytes,
-            # An earlier limit can have admitted a call. Before a restart, the default is assumed.
-            repeat_body_bytes=max(
-                config.limits.body_bytes, self.server.limits.repeat_body_bytes, Limits().body_bytes
-            ),
+            repeat_body_bytes=max(config.limits.body_bytes, self.server.limits.repeat_body_bytes),
             buffered_bytes=config.gateway.buffered_bytes,
             unsent_bytes=config.gateway.unsent_bytes,
             connection_count=config.gateway.connection_count or compute_connection_limit(),
@@ -81,6 +80,13 @@ class Gateway:
             idle_timeout_s=config.gateway.idle_timeout_s,
             response_start_timeout_s=config.gateway.response_start_timeout_s,
         )
+        self._apply_slot_map()
+
+    def _apply_slot_map(self) -> None:
+        """An earlier limit can have admitted a call, whose repeat the server must read."""
+        limits = self.server.limits
+        body_bytes = max(limits.repeat_body_bytes, self.owners.slot_map.max_body_bytes)
+        self.server.limits = replace(limits, repeat_body_bytes=body_bytes)
 
     def is_degraded(self) -> bool:
         return self.owners.cells.own_link.directory.is_degraded()

@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from contextlib import suppress
 from copy import copy
 from functools import partial
@@ -49,6 +50,7 @@ class Owners:
         self.buffered_bytes = 0
         self.resend_count = 0
         self.reply_count = 0
+        self.on_slot_map_change: Callable[[], None] = lambda: None
 
     @property
     def slot_map(self) -> SlotMap:
@@ -121,6 +123,11 @@ class Owners:
         if operation in operation.queue.operations:
             self._unsubscribe(operation)
             self._remove(operation)
+            request = operation.request
+            if operation.is_admitted and type(request) is calls.GetCall and request.claimant:
+                ids = (request.tenant, request.program_id, request.call_id, request.claimant)
+                report = calls.AbandonCall(0, request.shard, *ids, operation.retry_key)
+                operation.queue.abandonments.add(report, self._loop.time())
 
     def fail(self, operation: Operation, error: HttpError) -> None:
         self.cancel(operation)
@@ -188,6 +195,7 @@ class Owners:
         self._send(operation)
 
     def _resend_all(self, queue: ShardQueue) -> None:
+        queue.abandonments.handle_owner_change(queue.owner.connection, self._loop.time())
         for operation in list(queue.operations):
             if operation not in queue.operations:  # It has ended with another of its request.
                 continue
@@ -229,6 +237,7 @@ class Owners:
             else:
                 self.fail(operation, _build_removed_error(operation.request.shard))
         self.cells.close_removed_links()
+        self.on_slot_map_change()
 
     def _follow_redirect(self, operation: Operation, reply: Redirect | MoveNeeded) -> None:
         del self._operations_by_id[reply.request_id]
@@ -353,6 +362,7 @@ class Owners:
                 claimant=request.call_id if request.retry_key else "",
             )
             operation.resubmit, operation.is_admitted = None, True
+            operation.retry_key = request.retry_key
             if not reply.is_volatile:
                 self._release_buffer(operation)
         operation.handle_progress(reply)

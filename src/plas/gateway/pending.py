@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from plas.gateway.abandonments import RecentAbandonments
 from plas.gateway.http.exchange import HttpError
 from plas.protocol import calls
 from plas.protocol.calls import AnyReply, Request
@@ -29,6 +30,7 @@ class Operation(ABC):
         "queue",
         "request",
         "resubmit",
+        "retry_key",
         "tenant_usage",
         "timer_slot",
         "unconfirmed_since",
@@ -42,6 +44,8 @@ class Operation(ABC):
     resubmit: Resubmitter | None
     is_admitted: bool
     """Whether `request` is the `GetCall` that has replaced an admitted `Submit`."""
+    retry_key: bytes
+    """That of the admitted `Submit`, if `is_admitted`."""
     queue: "ShardQueue"
     owner_epoch: int
     """That of the shard when the request joined `queue`."""
@@ -86,6 +90,7 @@ class ShardQueue:
         self.cell_usage = cell_usage
         self.operations: dict[Operation, None] = {}
         """In order of arrival, so that a call is resent after its dependencies."""
+        self.abandonments = RecentAbandonments()
 
 
 class FutureOperation(Operation):

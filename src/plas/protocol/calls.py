@@ -216,6 +216,15 @@ class Unsubscribe(Request):
     """Drop the waiting request `request_id`. The call continues. There is no reply."""
 
 
+class AbandonCall(Request):
+    """Keep the result for a retry, because its request has ended without it. No reply is needed."""
+
+    call_id: str
+    claimant: str
+    """That of `GetCall`."""
+    retry_key: bytes
+
+
 class SupplyPrompt(Request):
     """Answer the `PromptNeeded` of the waiting request `request_id`. There is no reply."""
 
@@ -487,6 +496,7 @@ ProgramRequest = (
     | FinishProgram
     | DeleteProgram
     | Unsubscribe
+    | AbandonCall
     | SupplyPrompt
     | GetPrompt
     | CountTokens

@@ -14,6 +14,7 @@ import msgspec
 from plas.protocol.base import Message
 from plas.protocol.models import ModelTable
 from plas.protocol.routing import hash_program, split_program_key
+from plas.protocol.settings import Limits
 
 SLOTS_PER_INITIAL_SHARD = 1 << 16
 
@@ -86,6 +87,8 @@ class SlotMap(Message):
     """Unused since 0.5.0."""
     min_map_versions: dict[int, int] = {}
     """By cell, a version that its store has recorded. A store with an earlier map has lost data."""
+    max_body_bytes: int = Limits().body_bytes
+    """The highest `limits.body_bytes` so far. Gateways read the repeats of calls up to it."""
 
     def get_source(self) -> Assignment:
         """Return the assignment before the open resize, or else the current one."""

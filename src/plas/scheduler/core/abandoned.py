@@ -59,6 +59,7 @@ class AbandonedCalls:
         time_scale: float,
         renew_program: Callable[[Program, float], None],
         forget_if_unused: Callable[[Program], None],
+        is_takeover: bool,
     ) -> None:
         self._commits = commits
         self._renew_program = renew_program
@@ -77,6 +78,8 @@ class AbandonedCalls:
             cause: OrderedDict() for cause in Abandonment
         }
         self._tick_count = 0
+        self._first_retry_tick = RESEND_WINDOW_TICKS if is_takeover else 0
+        """Until then, a gateway can still report the call that a marked retry repeats."""
         self._held_retries: dict[tuple[int, int], Submit] = {}
         """By peer and request ID."""
 
@@ -90,6 +93,13 @@ class AbandonedCalls:
                 program, record.call_id, record.retry_key, call, cause, now, needs_marked_retry
             )
             self._insert(entry)
+
+    def add_result(self, program: Program, call: CallSummary, retry_key: bytes, now: float) -> None:
+        """Keep a result that a former owner has committed, but no client has received."""
+        cause = Abandonment.CLIENT_LEFT
+        self._insert(AbandonedCall(program, call.call_id, retry_key, call, cause, now, True))
+        if not program.is_live:
+            self._renew_program(program, now)
 
     def restore_program(
         self, program: Program, records: list[AbandonmentRecord], now: float
@@ -229,7 +239,9 @@ class AbandonedCalls:
 
     def _must_wait(self, request: Submit) -> bool:
         entry = self._find_repeated_call(request)
-        return entry is not None and self._tick_count < entry.first_claimable_tick
+        if entry is None:
+            return request.is_retry and self._tick_count < self._first_retry_tick
+        return self._tick_count < entry.first_claimable_tick
 
     def _discard_sent_result(self, key: tuple[str, str, str]) -> None:
         if (entry := self._sent_results.pop(key, None)) is not None:

@@ -1,7 +1,7 @@
 """Finds the inferred program that a stock client's request continues.
 
 An alias is a session's key, or a reply of the program together with the message before it. The
-index is soft state: a missing alias only starts a new program.
+next owner restores the aliases of live programs from the log. A missing one only starts a program.
 """
 
 from collections import OrderedDict
@@ -10,8 +10,10 @@ import msgspec
 
 from plas.protocol.segments import SEGMENT_BYTES
 from plas.scheduler.core.state import Program
+from plas.scheduler.log.records import CallSummary
 
 MAX_ALIAS_COUNT = 50_000
+RESTORED_REPLY_COUNT = 8
 MAX_CONTINUATION_COUNT = 8
 """A fan-out continues one reply a few times. Any further requests quote it as an example."""
 
@@ -43,6 +45,18 @@ class Aliases:
             self.register_session(program)
         else:
             self._register(program, prompt[-SEGMENT_BYTES:] + output_segment)
+
+    def restore_program(self, program: Program, summaries: list[CallSummary]) -> None:
+        """Register a program that has a new owner, with the replies that a branch can continue."""
+        if program.session_alias:
+            self.register_session(program)
+            return
+        for summary in summaries[-RESTORED_REPLY_COUNT:]:
+            if summary.status == "completed" and (summary.digest or program.is_inferred):
+                alias = summary.segments[-SEGMENT_BYTES:] + summary.output_segment
+                self._register(program, alias)
+                if program.open_calls or summary is not summaries[-1]:
+                    self.consume(program.tenant, alias)
 
     def find(self, tenant: str, alias: bytes) -> AliasTarget | None:
         """Return the most recently registered target of `alias`, or else the last consumed one."""

@@ -61,6 +61,7 @@ class RequestHandler:
         self._handlers: dict[type, Callable[[int, Any, Program, float], None]] = {
             calls.Submit: self._submit_call,
             calls.GetCall: self._get_call,
+            calls.AbandonCall: self._abandon_call,
             calls.CancelCall: self._cancel_call,
             calls.GetResults: self._get_results,
             calls.GetProgram: self._get_program,
@@ -133,6 +134,17 @@ class RequestHandler:
         if request.claimant:
             _check_claimant(program, request.call_id, request.claimant)
         self._watch_call(program.tenant, program.program_id, call, waiter, now)
+
+    def _abandon_call(
+        self, _peer: int, request: calls.AbandonCall, program: Program, now: float
+    ) -> None:
+        """The takeover has already abandoned an open call."""
+        call = submission.find_call(program, request.call_id)
+        if isinstance(call, CallSummary) and call.status != "cancelled":
+            _check_claimant(program, request.call_id, request.claimant)
+            if not program.is_live:
+                submission.reserve_snapshot(self._commits, program)
+            self._abandoned.add_result(program, call, request.retry_key, now)
 
     def _watch_call(
         self, tenant: str, program_id: str, call: OpenCall | CallSummary, waiter: Waiter, now: float

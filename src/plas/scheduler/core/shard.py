@@ -8,6 +8,7 @@ import msgspec
 from plas.policy.interface import PolicyFactory
 from plas.protocol.call_keys import build_migrated_keys, hash_id
 from plas.protocol.calls import (
+    ABANDONED_CAUSE,
     PROMPT_LOST_CAUSE,
     Counters,
     CountTokens,
@@ -129,6 +130,10 @@ class Shard:
                 now / time_scale,
                 lambda: {pool.model: pool.policy.save_state() for pool in self.pools},
             )
+            if guard is not None:
+                self._log.transferred_keys = guard.transferred_keys
+                if replay.transferred_keys is not None:
+                    guard.transferred_keys.restore(replay.transferred_keys)
         self.log_purge = LogPurge(commits, self._log)
         self._create_state(settings, create_policy, replay, now)
         self._create_handlers()
@@ -144,6 +149,7 @@ class Shard:
             time_scale,
             renew_program=lambda program, now: self.programs.renew(program, now),
             forget_if_unused=lambda program: self.programs.forget_if_unused(program),
+            is_takeover=self.epoch > 1,
         )
         self.waiters = Waiters(commits, abandoned)
         self.volatile_prompts = VolatilePrompts(commits, abandoned, time_scale)
@@ -374,7 +380,7 @@ class Shard:
         for peer, request in self._abandoned.release_retries():
             self.handle_request(peer, request, now)
         for call in self._abandoned.take_expired(now):
-            self.lifecycle.cancel_call(call, "the client left and did not retry", now)
+            self.lifecycle.cancel_call(call, ABANDONED_CAUSE, now)
         for call in self.volatile_prompts.take_expired(now):
             self.lifecycle.cancel_call(call, PROMPT_LOST_CAUSE, now)
         for attempt in self.volatile_prompts.list_blocked_attempts():

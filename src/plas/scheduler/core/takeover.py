@@ -61,11 +61,7 @@ class ProgramTakeover:
         # The wait since then counts towards the program's delay.
         wait_starts = (call.wait_started_at for call in program.open_calls.values())
         program.last_active_at = max(wait_starts, default=now)
-        if program.session_alias:
-            self._aliases.register_session(program)
-        elif program.is_inferred and not record.calls:
-            last_call = summaries[-1]
-            self._aliases.register_reply(program, last_call.segments, last_call.output_segment)
+        self._aliases.restore_program(program, summaries)
         for attempt_record in record.attempts:
             known = find_call(program, attempt_record.call_id)
             assert known is not None

@@ -286,8 +286,8 @@ class ShardRecord(Record):
     pools: tuple[PoolRecord, ...] = ()
 
 
-class CededKeysRecord(Record):
-    """The fields of `CededKeys`. `call_keys` extends the earlier records of the same resize."""
+class TransferredKeysRecord(Record):
+    """The state of `TransferredKeys`. `call_keys` extends earlier records of the same resize."""
 
     untracked_version: int
     resize_id: int
@@ -316,7 +316,7 @@ class CommitRecord(Record, Generic[State]):
     """That of `RetentionClock`. It is None before store schema 15."""
     policy_states: dict[str, bytes] = {}
     """Each model's `Policy.save_state`, every few seconds and at the start of a compaction."""
-    ceded_keys: CededKeysRecord | None = None
+    transferred_keys: TransferredKeysRecord | None = None
     """Set when they change, and with all of them in the first commit of a compaction."""
 
 

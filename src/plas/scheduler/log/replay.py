@@ -17,6 +17,7 @@ from plas.scheduler.log.records import (
     ProgramRecord,
     ProgramSnapshot,
     ShardRecord,
+    TransferredKeysRecord,
 )
 
 _NULL = msgspec.Raw(encode_record(None))
@@ -45,6 +46,7 @@ class Replay:
         self.policy_states: dict[str, bytes] = {}
         """By model. The empty name stands for the first one."""
         self.exported_retries: dict[str, list[bytes]] = {}
+        self.transferred_keys: TransferredKeysRecord | None = None
         self.usage: dict[UsageKey, UsageRecord] = {}
         programs: dict[str, _LoggedProgram] = {}
         for record in map(_decode_commit_record, records):
@@ -56,6 +58,12 @@ class Replay:
                 self.policy_states = {"": record.policy_state}
             self.policy_states = record.policy_states or self.policy_states
             self.exported_retries |= record.exported_retries
+            if (keys := record.transferred_keys) is not None:
+                if self.transferred_keys and self.transferred_keys.resize_id == keys.resize_id:
+                    self.transferred_keys.untracked_version = keys.untracked_version
+                    self.transferred_keys.call_keys += keys.call_keys
+                else:
+                    self.transferred_keys = keys
             for usage in record.usage:
                 self.usage[usage.origin, usage.tenant] = usage
             for entry in record.changes + record.snapshots:

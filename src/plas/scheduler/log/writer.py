@@ -28,6 +28,7 @@ from plas.scheduler.log.records import (
 )
 from plas.scheduler.log.replay import Replay
 from plas.scheduler.log.retention_clock import RetentionClock
+from plas.scheduler.log.transferred_keys import TransferredKeys
 from plas.store.interface import Acquisition, Batch, ProgramStatus, PromptReference
 
 # Limits on what one commit copies, so that it stays short. Evictions happen only once per tick.
@@ -72,6 +73,7 @@ class LogWriter:
         self.exported_retries = ExportedRetries(replay.exported_retries)
         self._retention_clock = retention_clock
         self._logged_uptime_s = retention_clock.uptime_s
+        self.transferred_keys: TransferredKeys | None = None
         self._shard = shard
         self._time_scale = time_scale
         self._epoch = acquisition.epoch
@@ -158,6 +160,7 @@ class LogWriter:
             self.exported_retries.take_changes(has_started),
             batch.uptime_s,
             policy_states,
+            self.transferred_keys and self.transferred_keys.take_changes(has_started),
         )
         self._shard_record = shard_record
         batch.record = encode_record(commit_record)

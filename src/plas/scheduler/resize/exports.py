@@ -177,7 +177,8 @@ class Exporter:
                 return
             if retry_keys := [record.retry_key for record in program.abandonments.values()]:
                 self._exported_retries.set_retry_keys(key, retry_keys)
-        self._guard.cede_call(request.move)
+        if call_keys := request.move.call_keys:
+            self._guard.transferred_keys.add(request.move.resize_id, call_keys[0])
         self._read_row(peer, request, partial(self._read_page, peer, request))
 
     def purge_program(self, peer: int, request: PurgeProgram) -> None:

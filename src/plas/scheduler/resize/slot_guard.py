@@ -3,9 +3,9 @@
 from plas.protocol.calls import Error, Submit
 from plas.protocol.moves import Move, MoveNeeded, Redirect
 from plas.protocol.slots import ShardAddress, SlotMapCache
+from plas.scheduler.log.transferred_keys import TransferredKeys
 
 MAX_ABSENT_KEY_COUNT = 50_000
-MAX_CEDED_KEY_COUNT = 200_000
 
 
 class SlotGuard:
@@ -14,11 +14,7 @@ class SlotGuard:
         self.slot_maps = slot_maps
         self._absent_keys: set[tuple[int, str | tuple[bytes, ...]]] = set()
         """With their resize IDs, the program keys and call keys that their source shards lack."""
-        self._ceded_keys: set[bytes] = set()
-        """The call keys of this resize's exports, whose calls a target can have admitted since."""
-        self._ceded_resize_id = 0
-        self._untracked_version = slot_maps.current.version
-        """`_ceded_keys` is incomplete for a resize that began in this map version or before it."""
+        self.transferred_keys = TransferredKeys(slot_maps)
 
     def owns_slot(self, key: str) -> bool:
         return self.slot_maps.current.locate_key(key) == self.address
@@ -48,20 +44,6 @@ class SlotGuard:
             self._absent_keys.clear()  # A forgotten key only repeats its move.
         self._absent_keys.add((resize_id, key))
 
-    def cede_call(self, move: Move) -> None:
-        """Record that the target of `move` will learn that this shard lacks its `call_keys`."""
-        if move.resize_id > self._ceded_resize_id:
-            self._ceded_resize_id, self._ceded_keys = move.resize_id, set()
-        if len(self._ceded_keys) < MAX_CEDED_KEY_COUNT:
-            self._ceded_keys.update(move.call_keys[:1])
-        else:
-            self._untracked_version = self.slot_maps.current.version
-
-    def _may_have_ceded(self, call_keys: tuple[bytes, ...]) -> bool:
-        resize = self.slot_maps.current.resize
-        is_tracked = resize is not None and resize.resize_id > self._untracked_version
-        return not is_tracked or call_keys[0] in self._ceded_keys
-
     def find_redirect(
         self,
         request_id: int,
@@ -81,7 +63,7 @@ class SlotGuard:
                 is_live
                 and call_keys
                 and _is_branch_with_id(submit)
-                and self._may_have_ceded(call_keys)
+                and self.transferred_keys.may_contain(call_keys[0])
             ):
                 return Error(request_id, "program_finished", "the target can admit this call ID")
             return None if is_live else self.build_redirect(request_id)

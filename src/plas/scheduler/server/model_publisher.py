@@ -1,4 +1,4 @@
-"""Publishes the models of the configuration, which is the only way in which they change."""
+"""Publishes the models of the configuration, and a higher limit on bodies, in the slot map."""
 
 import logging
 from collections.abc import Collection
@@ -31,6 +31,8 @@ class ModelPublisher:
         if config is None or slot_map.get_deciding_cell() != self._cell:
             self._pending_config = None
             return None
+        if (body_bytes := config.limits.body_bytes) > slot_map.max_body_bytes:
+            return replace(slot_map, version=slot_map.version + 1, max_body_bytes=body_bytes)
         if not (current_table.version or shards):
             return None  # A shard can have stored the name of the first model.
         stored_names = [shard.pools.first.model for shard in shards]
