@@ -24,7 +24,7 @@ IMAGE = {"type": "image", "source": {"type": "url", "url": "data:,a"}}
 SYSTEM_TEXT = SYSTEM["content"]
 
 
-def build_server_request(scripted, api, body, kind="vllm", **traits):
+def build_server_request(scripted, api, body, kind="vllm", salt=None, **traits):
     request = scripted.send("POST", f"/v1/{api}", body)
     submit = scripted.owner.receive(calls.Submit)
     if submit.base_key:
@@ -35,7 +35,7 @@ def build_server_request(scripted, api, body, kind="vllm", **traits):
     parts = [calls.PromptPart(submit.content, None)]
     conversation = assemble_conversation(parts, submit.sampling.options)
     info = ServerInfo(kind=kind, model="m", **traits)
-    return json.loads(encode_request(Request(conversation, 1), info, None))
+    return json.loads(encode_request(Request(conversation, 1), info, salt))
 
 
 def build_case_request(scripted, name, *arguments, **traits):
@@ -145,6 +145,15 @@ def test_reference_reveals_its_tool(scripted, kind):
     part, text = {"type": "tool_reference", "name": "late"}, "The tool late is available."
     assert request["messages"][-1]["content"] == ([part] if has_part else text)
     assert get_deferrals(request) == {"run": False, "late": has_part}
+
+
+def test_tenant_marker_is_not_hidden_with_a_deferred_tool(scripted):
+    body = build_history(USER, tools=[cases.DEFERRED, cases.RUN, cases.build_tool("last")])
+    request = build_server_request(
+        scripted, "messages", body, "generic", "a", needs_tenant_marker=True
+    )
+    descriptions = [tool["function"]["description"] for tool in request["tools"]]
+    assert [text.startswith("[session") for text in descriptions] == [True, True, False]
 
 
 def test_tool_that_a_search_has_loaded_is_not_deferred(scripted):

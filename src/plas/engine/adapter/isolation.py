@@ -39,9 +39,12 @@ def _insert_marker(body: dict[str, Any], marker: str) -> None:
     """Start the system prompt and the tools with `marker`. A template can put either first."""
     if "tools" in body:
         body["tools"] = tools = msgspec.json.decode(body["tools"])
-        if isinstance(tools[0], dict) and isinstance(function := tools[0].get("function"), dict):
-            description = f"{marker} {function.pop('description', None) or ''}"
-            tools[0]["function"] = {"description": description, **function}
+        for tool in tools:
+            if isinstance(tool, dict) and isinstance(function := tool.get("function"), dict):
+                description = f"{marker} {function.pop('description', None) or ''}"
+                tool["function"] = {"description": description, **function}
+                if not (function.get("defer_loading") or tool.get("defer_loading")):
+                    break  # A template can hide each earlier tool.
     if messages := body["messages"]:
         first_message, *later_messages = split_messages(messages[0])
         message = msgspec.json.decode(first_message)
