@@ -22,6 +22,7 @@ COMMANDS = (
     "backup",
     "restore",
     "recover",
+    "migrate",
     "reload",
     "resize",
     "workload",

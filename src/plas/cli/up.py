@@ -37,9 +37,9 @@ from plas.deploy.data_directory import (
 )
 from plas.deploy.external_cells import add_restored_cells, adopt_stored_cells
 from plas.deploy.launcher import ClusterDescription, run_cluster
+from plas.deploy.local_migration import adopt_cell_models
 from plas.deploy.local_models import (
     ModelOptions,
-    adopt_cell_models,
     assign_models,
     check_server_resize,
     group_servers,

@@ -90,6 +90,8 @@ class Identity(msgspec.Struct):
     served_models: list[str] = []
     """Empty until the first model is known."""
     retired_models: list[str] = []
+    unmigrated_cells: dict[int, CellSize] = {}
+    """The retired cells of release 0.3.0 or 0.4.0 whose stores still have a model's programs."""
 
 
 def write_json(path: Path, value: object, *, sync: bool = False) -> None:

@@ -82,7 +82,12 @@ def _add_stored_models(identity: Identity, table: ModelTable) -> bool:
 
 def _build_cell_sizes(slot_map: SlotMap) -> list[CellSize]:
     cell_count = max(max(slot_map.cells) + 1, slot_map.initial_cell_count)
-    return fit_cell_sizes([CellSize("url", 0, 0, 0)] * cell_count, slot_map)
+    sizes = fit_cell_sizes([CellSize("url", 0, 0, 0)] * cell_count, slot_map)
+    for cell, size in enumerate(sizes if slot_map.needs_migration() else ()):
+        table = slot_map.model_table
+        model = table.models[table.legacy_model_indexes.get(cell, 0)]
+        size.model, size.is_model_retired = model.name, model.is_retired
+    return sizes
 
 
 def _read_slot_maps(store_url: str, cells: Iterable[int], timeout_s: float) -> dict[int, SlotMap]:

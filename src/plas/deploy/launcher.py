@@ -20,6 +20,7 @@ import uvloop
 from plas.admin.recover import prepare_local_stores
 from plas.admin.recovery_plan import Loss
 from plas.deploy.data_directory import CONFIG_FILE, IDENTITY_FILE, Identity, read_json, write_json
+from plas.deploy.local_migration import migrate_local_stores, plan_former_cells
 from plas.deploy.new_stores import check_new_stores
 from plas.deploy.readiness import (
     count_expected_engines,
@@ -35,6 +36,7 @@ from plas.deploy.reload_status import (
     SizeRequest,
     read_size_request,
 )
+from plas.deploy.retired_stores import delete_stores, record_store_urls
 from plas.deploy.server_models import ServerModels
 from plas.deploy.status_client import create_status_client
 from plas.deploy.supervisor import Supervisor
@@ -132,8 +134,10 @@ class Launcher:
             (self._data_dir / name).unlink(missing_ok=True)
         write_reload_status(self._data_dir / RELOAD_STATUS_FILE, 0.0)
         try:
+            if self._cluster.identity.unmigrated_cells and not self._migrate_cells(clears_rollback):
+                return
             if clears_rollback:
-                self._clear_rollback()
+                self._run_with_stores(self._plan, self._prepare_stores(Loss.ANY))
             self._supervisor.start_children(self._plan.processes)
             threading.Thread(target=self._servers.wait_for_late_servers, daemon=True).start()
             startup, warned_at = self._iterate_startup(), time.monotonic()
@@ -151,15 +155,33 @@ class Launcher:
         finally:
             self._supervisor.stop_children()
 
-    def _clear_rollback(self) -> None:
-        """Start only the stores, because a scheduler exits while its store records a rollback."""
-        self._supervisor.start_children([p for p in self._plan.processes if p.role == "store"])
-        for _ in self._prepare_stores(Loss.ANY):
+    def _run_with_stores(self, plan: ClusterPlan, steps: Iterator[str]) -> bool:
+        """Start only the stores, which no scheduler serves yet. Return false at a stop."""
+        self._supervisor.start_children([p for p in plan.processes if p.role == "store"])
+        for _ in steps:
             if self._should_stop():
-                return
+                return False
             self._supervisor.check_startup()
             self._supervisor.restart_dead_children()
             time.sleep(POLL_INTERVAL_S)
+        return True
+
+    def _migrate_cells(self, accepts_loss: bool) -> bool:
+        """Empty the `unmigrated_cells`, and delete their stores. Return false at a stop."""
+        cluster, data_dir = self._cluster, self._data_dir
+        identity, cells = cluster.identity, set(cluster.identity.unmigrated_cells)
+        plan = plan_former_cells(self._plan, identity, self._ports)
+        config = msgspec.structs.replace(self._config, cells=plan.cells)
+        write_atomically(data_dir / CONFIG_FILE, encode_config(config), sync=True)
+        command = migrate_local_stores(config, data_dir, Loss.ANY if accepts_loss else Loss.RESTORE)
+        if not self._run_with_stores(plan, _wait_for_command(command)):
+            return False
+        record_store_urls(data_dir, cells)
+        self._supervisor.stop_children()
+        delete_stores(data_dir, cells, cells)
+        identity.unmigrated_cells = {}
+        self._adopt_cluster(cluster, self._plan)
+        return True
 
     def _prepare_stores(self, accepted_loss: Loss) -> Iterator[str]:
         """Yield until the stores are initialized or recovered. Raises `ConfigError`."""
@@ -168,10 +190,7 @@ class Launcher:
         command = prepare_local_stores(
             self._config, config_path, is_new, accepted_loss, logger.info
         )
-        outcome = _start_command(command)
-        while not outcome.done():
-            yield "the stores"
-        outcome.result()
+        yield from _wait_for_command(command)
         if is_new:
             identity = msgspec.structs.replace(read_json(identity_path, Identity), is_new=False)
             write_json(identity_path, identity, sync=True)
@@ -194,6 +213,7 @@ class Launcher:
         write_atomically(self._data_dir / CONFIG_FILE, encode_config(config), sync=True)
         self._written_at = time.monotonic()
         self._settings, self._plan, self._config = cluster.settings, plan, config
+        self._cluster = cluster
 
     def _create_client(self) -> httpx.Client:
         auth, tls = self._config.auth, self._config.tls
@@ -331,8 +351,8 @@ class Launcher:
         logger.info("reloaded the configuration")
 
 
-def _start_command(command: Coroutine[Any, Any, None]) -> Future[None]:
-    """Use a daemon thread, because `command` can wait for ever."""
+def _wait_for_command(command: Coroutine[Any, Any, None]) -> Iterator[str]:
+    """Yield until `command` has ended. It runs in a daemon thread, as it can wait for ever."""
     outcome: Future[None] = Future()
 
     def run_command() -> None:
@@ -342,7 +362,9 @@ def _start_command(command: Coroutine[Any, Any, None]) -> Future[None]:
             outcome.set_exception(error)
 
     threading.Thread(target=run_command, daemon=True).start()
-    return outcome
+    while not outcome.done():
+        yield "the stores"
+    outcome.result()
 
 
 def _attempt_change(description: str, apply_change: Callable[[], object]) -> str | None:

@@ -25,18 +25,6 @@ class ModelOptions:
     """By URL, for the servers that have answered."""
 
 
-def adopt_cell_models(identity: Identity) -> None:
-    """Move the model that release 0.3.0 or 0.4.0 has recorded in each cell to `identity`."""
-    names = sorted({cell.model for cell in identity.cell_sizes if cell.engine_count} - {""})
-    if len(names) > 1:
-        raise ConfigError(f"the models {names} have separate cells, which must be migrated first")
-    identity.served_models = names or identity.served_models
-    for cell in identity.cell_sizes:
-        if cell.model:
-            cell.model_engine_counts = {cell.model: cell.target_engine_count or cell.engine_count}
-        cell.model, cell.is_model_retired = "", False
-
-
 def assign_models(
     identity: Identity, options: ModelOptions, is_new: bool
 ) -> dict[str, ModelSettings]:

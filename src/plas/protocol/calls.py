@@ -146,6 +146,8 @@ class Submit(Request):
     """The request's `model`, or empty if it has none. The admitting commit resolves it."""
     parent_model: str = ""
     """The model in the response ID of `parent`, like `GetCall.model_name`."""
+    is_indexed: bool = False
+    """Only a shard sets this: its call index says that `program_id` has admitted the call."""
     table_version: int = 0
     """That of the gateway's model table. A shard with an earlier one replies with a `Redirect`."""
     request_hash: bytes = b""

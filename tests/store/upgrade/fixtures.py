@@ -1,4 +1,4 @@
-"""Packs and unpacks the data of make_fixtures.py and make_call_fixtures.py."""
+"""Packs and unpacks the data that the scripts make_*.py write."""
 
 import json
 import os
@@ -17,7 +17,8 @@ def pack_fixture(cluster, name, programs, postgres=None):
         dump = ["pg_dump", "--no-owner", "--file", cluster.data_dir / "dump.sql", postgres.url]
         subprocess.run(dump, check=True)
     with tarfile.open(Path(__file__).with_name(f"{name}.tar.xz"), "w:xz") as archive:
-        for entry in ("identity.json", "programs.json", "dump.sql" if postgres else "store-0"):
+        stores = [path.name for path in cluster.data_dir.glob("store-*")]
+        for entry in ("identity.json", "programs.json", *(["dump.sql"] if postgres else stores)):
             archive.add(cluster.data_dir / entry, entry)
 
 

@@ -3,6 +3,7 @@
 from plas.protocol.calls import Call, Timing
 from plas.protocol.engines import Finished
 from plas.scheduler.core.state import CallPhase, OpenCall
+from plas.scheduler.log.records import get_client_id
 
 
 def describe_open_call(call: OpenCall, now: float) -> Call:
@@ -19,7 +20,7 @@ def describe_open_call(call: OpenCall, now: float) -> Call:
     has_prefill = record.output_tokens and record.prefill_tokens
     skipped_tokens = max(0, call.prompt_tokens - record.prefill_tokens) if has_prefill else 0
     return Call(
-        record.call_id,
+        get_client_id(record),
         "waiting" if attempt is None else "running",
         sequence=0,
         prompt_tokens=call.prompt_tokens,
@@ -41,7 +42,7 @@ def describe_completed_call(call: OpenCall, report: Finished, now: float) -> Cal
     timing.max_wait_s, timing.was_promoted = report.max_wait_s, report.was_promoted
     timing.engine = call.engine_name
     return Call(
-        record.call_id,
+        get_client_id(record),
         "completed",
         sequence=0,
         prompt_tokens=report.prompt_tokens or call.prompt_tokens,

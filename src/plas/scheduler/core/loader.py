@@ -217,4 +217,11 @@ def _build_lookup(request: ProgramRequest, program_key: str) -> Submit:
     """Return `request` as a resubmission to the program that has admitted its call."""
     assert type(request) is Submit
     program_id = split_program_key(program_key)[1]
-    return replace(request, program_id=program_id, is_inferred=False, is_lookup=True, alias=b"")
+    return replace(
+        request,
+        program_id=program_id,
+        is_inferred=False,
+        is_lookup=True,
+        alias=b"",
+        is_indexed=True,
+    )

@@ -88,6 +88,7 @@ def restore_program(
             for member in record.members
         },
         alias_models=record.alias_models,
+        deleted_part_hashes=record.deleted_part_hashes,
     )
 
 

@@ -16,6 +16,7 @@ from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import decode_call, select_page
 from plas.scheduler.core.late_changes import LateChanges
 from plas.scheduler.core.lifecycle import Lifecycle
+from plas.scheduler.core.merged_programs import resolve_call_ids
 from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.prompt_read import plan_prompt_reads
 from plas.scheduler.core.reads import build_loss_error
@@ -84,6 +85,8 @@ class RequestHandler:
                 message = f"program {request.program_id!r} has no admitted call"
                 message += self._statistics.describe_rejections(program, now)
                 raise RequestError("program_not_found", message)
+            if isinstance(request, calls.GetCall | calls.CancelCall | calls.GetPrompt):
+                request = resolve_call_ids(self._pools, program, request)
             self._handlers[request_type](peer, request, program, now)
         except RequestError as error:
             is_miss = error.code in ("program_not_found", "call_not_found")
@@ -96,13 +99,14 @@ class RequestHandler:
         if _collides_with_explicit_program(program, request):
             raise RequestError("program_finished", "another client has named this program")
         target = self._admission.select_program(program, request)
+        submitted, request = request, resolve_call_ids(self._pools, target, request)
         if _has_namesake_call(target, request):
             if target is program:
                 code: calls.ErrorCode = (
                     "call_not_found" if request.is_lookup else "program_finished"
                 )
                 raise RequestError(code, f"call {request.call_id!r} has another `prompt_cache_key`")
-            target = program
+            target, request = program, submitted
         if request.is_inferred or request.is_lookup:
             waiter.program_id = target.program_id
         call = submission.find_submitted_call(target, request)

@@ -120,6 +120,8 @@ class Program(msgspec.Struct, gc=False, eq=False):
     """By model, in the order of their first calls."""
     alias_models: dict[str, str] = {}
     """The model that each alias had at the program's first use."""
+    deleted_part_hashes: bytes = b""
+    """What a migration has kept of deleted parts. See `merged_programs`."""
     admissions: dict[str, bool] | None = None
     """Whether each model that was asked has admitted it. None if it was restored."""
     inherited_engines: dict[str, str] | None = None

@@ -11,7 +11,7 @@ from plas.scheduler.core.call_index import get_call_digest
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import decode_summary, iterate_newest_first
 from plas.scheduler.core.state import OpenCall, Program
-from plas.scheduler.log.records import CallRecord, CallSummary
+from plas.scheduler.log.records import CallRecord, CallSummary, get_client_id
 
 # How many recent calls a full prompt can extend. A miss costs only a resend of the whole prompt.
 BASE_SEARCH_DEPTH = 64
@@ -37,7 +37,7 @@ class RequestError(Exception):
 
 class CallIdReusedError(RequestError):
     def __init__(self, program: Program, call: CallRecord | CallSummary) -> None:
-        message = f"call {call.call_id!r} was already submitted with another body"
+        message = f"call {get_client_id(call)!r} was already submitted with another body"
         super().__init__("call_id_reused", message)
         self._stored_call = CallHashes(
             program.program_id,

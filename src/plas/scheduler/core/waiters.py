@@ -14,6 +14,7 @@ from plas.scheduler.core.call_views import describe_open_call
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import measure_result
 from plas.scheduler.core.state import OpenCall, Program, Waiter
+from plas.scheduler.log.records import get_client_id
 
 MAX_STREAMS_PER_CALL = 16
 """Further streaming requests for one call get no previews, only the result."""
@@ -44,7 +45,7 @@ class Waiters:
         if waiter.wait != Wait.FINAL:
             reply = Admitted(
                 request_id,
-                record.call_id,
+                get_client_id(record),
                 call.prompt_tokens,
                 call.member.model,
                 waiter.program_id,

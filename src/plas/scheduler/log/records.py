@@ -23,6 +23,9 @@ Outages = tuple[tuple[float, float], ...]
 UNRECORDED_MODEL_NAME = "<unrecorded>"
 """Starts `ProgramRecord.model_names` if the first calls ran while the fleet accepted any name."""
 
+DUPLICATE_SEPARATOR = "\x1f"
+"""Precedes the model in the stored ID of a migrated call whose ID another model had too."""
+
 State = TypeVar("State")
 
 
@@ -171,6 +174,7 @@ class ProgramRecord(Record):
     members: list[MemberRecord] = []
     """In the order of their first calls. Empty before store schema 15."""
     alias_models: dict[str, str] = {}
+    deleted_part_hashes: bytes = b""
 
 
 class ProgramSnapshot(Record):
@@ -202,6 +206,10 @@ class CallSummary(Record):
     model_name_hash: bytes = b""
     model: str = ""
     request_hash: bytes | None = None
+
+
+def get_client_id(call: CallRecord | CallSummary) -> str:
+    return call.call_id.partition(DUPLICATE_SEPARATOR)[0]
 
 
 class Entry(Record, Generic[State]):

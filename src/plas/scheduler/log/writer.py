@@ -359,4 +359,5 @@ def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
             for model, member in program.members.items()
         ],
         alias_models=program.alias_models,
+        deleted_part_hashes=program.deleted_part_hashes,
     )

@@ -101,7 +101,7 @@ class StoredSlotMap(SlotMapCache):
         if stored.needs_migration():
             raise ConfigError(
                 f"the store of cell {self._cell} is from a release that gave each model its own "
-                "cells; migrate the fleet first"
+                "cells; stop that release, and run `plas migrate`"
             )
         if not self._has_loaded:
             self._has_loaded = True
