@@ -1,4 +1,4 @@
-"""Resubmissions of the calls that releases 0.1.0 and 0.2.0 stored in inferred programs."""
+"""Resubmissions of the calls that earlier releases stored in inferred programs."""
 
 import pytest
 
@@ -16,7 +16,7 @@ def count_calls(client):
 
 
 @pytest.mark.parametrize("back_end", BACK_ENDS)
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def test_no_released_call_runs_again(tmp_path, release, back_end):
     with start_upgraded_cluster(
         tmp_path, back_end, "--engines", 4, fixture_prefix=f"calls-{release}-"
@@ -31,7 +31,7 @@ def test_no_released_call_runs_again(tmp_path, release, back_end):
         set_state(client, calls, "deleted")
         assert list_wrong_resubmissions(client, calls) == []
         assert count_calls(client) == call_count
-        if release == "0.2.0":  # A tombstone of release 0.1.0 rejects every client-chosen call ID.
+        if release != "0.1.0":  # A tombstone of release 0.1.0 rejects every client-chosen call ID.
             for call in calls:
                 if call["kind"] == "session":
                     headers = call["request"]["headers"]

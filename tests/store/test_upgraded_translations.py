@@ -16,7 +16,7 @@ from tests.store.test_upgraded_call_ids import count_calls
 from tests.store.upgrade.translations import CASES, LAST_TEXT, get_output
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def test_same_body_gets_the_result_and_another_body_is_rejected(tmp_path, release):
     with start_upgraded_cluster(
         tmp_path, "sqlite", "--engines", 4, fixture_prefix=f"translations-{release}-"
@@ -25,27 +25,14 @@ def test_same_body_gets_the_result_and_another_body_is_rejected(tmp_path, releas
         assert len(calls) > 50
         for call in calls:
             request = call["request"]
-            if (output := get_output(client.request(**request))) != call["output"]:
-                failures.append((request["headers"]["X-Call-Id"], output))
+            response = client.request(**request)
+            if (get_output(response), response.json().get("id")) != (call["output"], call["id"]):
+                failures.append((request["headers"]["X-Call-Id"], response.text))
             request["content"] = request["content"].replace(LAST_TEXT, "x").replace("0.5", "0.6")
             if (status := client.request(**request).status_code) not in (400, 422):
                 failures.append((request["headers"]["X-Call-Id"], "another body", status))
         assert failures == []
         assert count_calls(client) == call_count
-
-
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
-def test_repeat_of_a_response_has_its_id(tmp_path, release):
-    """The stored follow-ups name the IDs that `release` returned for their parents."""
-    with start_upgraded_cluster(
-        tmp_path, "sqlite", "--engines", 4, fixture_prefix=f"translations-{release}-"
-    ) as (client, list_calls):
-        requests = [call["request"] for call in list_calls("live")]
-        repeat_ids = {client.request(**request).json().get("id") for request in requests}
-    bodies = [msgspec.json.decode(request["content"]) for request in requests]
-    parent_ids = {body.get("previous_response_id") for body in bodies} - {None}
-    assert parent_ids
-    assert not parent_ids - repeat_ids
 
 
 def corrupt_value(value, rng):

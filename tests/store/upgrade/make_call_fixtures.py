@@ -1,6 +1,6 @@
 """Write the fixtures of test_upgraded_call_ids.py: data on which a released version was killed.
 
-The script imports the modules of that release, 0.1.0 (4a00eae) or 0.2.0 (74a496b):
+The script imports the modules of that release, such as 0.2.0:
 
 git worktree add /tmp/released 74a496b
 PYTHONPATH=/tmp/released/src:/tmp/released python tests/store/upgrade/make_call_fixtures.py 0.2.0
@@ -23,6 +23,8 @@ IDLE_TIMEOUT_S = 4
 RELEASES = {
     "0.1.0": ("plas.cluster.local", [kind for kind in KINDS if kind != "new_instructions"]),
     "0.2.0": ("plas.deploy.local", KINDS),
+    "0.3.0": ("plas.deploy.local", KINDS),
+    "0.4.0": ("plas.deploy.local", KINDS),
 }
 
 

@@ -119,6 +119,20 @@ CASES = {
         build_responses(USER | {"name": "n", "content": [FILE]}, ASSISTANT, LAST),
         build_responses(ASSISTANT | {"phase": "commentary"}, LAST | {"name": "n"}),
     ],
+    "empty_system": [build_messages(SYSTEM | {"content": []}, *TURNS)],
+    "empty_follow_up": [build_responses(), build_responses(input=[], temperature=0.5)],
+    "copied_developer": [
+        build_responses(instructions="a"),
+        build_responses(LAST | {"role": "developer"}, instructions="b"),
+    ],
+    "web_search": [
+        build_responses(tools=[FUNCTION, {"type": "web_search", "external_web_access": True}])
+    ],
+    "tool_search": [build_responses(tools=[{"type": "tool_search", "execution": "client"}])],
+    "native_empty": [
+        (NATIVE, {"messages": [LAST]}),
+        (NATIVE, {"messages": [], "temperature": 0.5}),
+    ],
     "native_reasoning": [(NATIVE, {"messages": [USER, ASSISTANT | {"reasoning": "r"}, LAST]})],
     "native_no_tools": [
         (NATIVE, {"messages": [LAST], "tools": [CHAT_TOOL]}),
@@ -145,8 +159,8 @@ def send_cases(client):
             if (response := client.request(**request)).status_code == 400:
                 break
             output = get_output(response.raise_for_status())
-            calls.append({"request": request, "output": output, "state": "live"})
             reply_id = response.json().get("id")
+            calls.append({"request": request, "output": output, "id": reply_id, "state": "live"})
             link = {"parent": call_id} if url == NATIVE else {"previous_response_id": reply_id}
     return calls
 

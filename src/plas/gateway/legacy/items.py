@@ -29,6 +29,8 @@ def _append_message(version: int, messages: MessageBuffer, message: InputMessage
             results = [block for block in blocks if block.type == "tool_result"]
             append_item(messages, InputMessage("user", results))
             other_blocks = [block for block in blocks if block.type != "tool_result"]
+            if message.role == "system" and not other_blocks:
+                return
             message = InputMessage(message.role, other_blocks)
     append_item(messages, message)
 

@@ -14,11 +14,11 @@ from plas.gateway.legacy.translations import (
     translate_completion,
     translate_native_call,
 )
-from plas.gateway.prompts import CallInput
+from plas.gateway.prompts import CallInput, decode_message
 from plas.gateway.steps import Steps
 from plas.protocol.call_keys import get_root
 from plas.protocol.calls import CallHashes, Prompt, Submit
-from plas.protocol.segments import SEGMENT_BYTES
+from plas.protocol.chat import build_message_segment
 
 _MAX_MAC_BYTES = {1: 0, 2: KEY_ID_BYTES + KEY_BYTES, 3: 31}
 """By version. Version 3 added a suffix to `body_mac`, and version 4 a checksum."""
@@ -112,7 +112,7 @@ def _matches_completion(
         return False
     if call.digest is None and call.parent is None:
         # Version 2 hashed its copy of the parent's prompt, so only the new input is comparable.
-        return call.last_segment.endswith(submit.segments[-SEGMENT_BYTES:])
+        return _has_last_message(call, request.call)
     if call.body_mac[:KEY_ID_BYTES] in (b"", submit.body_mac[:KEY_ID_BYTES]):
         return False
     # `body_hash` omits the tools if the parent's ID has their digest, which depends on the secret.
@@ -125,6 +125,14 @@ def _matches_completion(
     if not isinstance(prompt, Prompt):  # No record has the parent's tools any more.
         return True
     return find_tools_message(prompt.parts) == request.call.tools_message
+
+
+def _has_last_message(call: CallHashes, follow_up: CallInput) -> bool:
+    if not follow_up.messages:
+        return True
+    message = decode_message(follow_up.messages, len(follow_up.messages) - 1)
+    message.role = "user" if message.role == "system" else message.role
+    return call.last_segment == build_message_segment(message)
 
 
 def _hash_call(sender: CallSender, call: CallInput) -> Submit:

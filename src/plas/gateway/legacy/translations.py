@@ -45,7 +45,9 @@ class _Version1ResponseId(ResponseId):
 
 
 def translate_native_call(data: bytes, version: int) -> CallInput:
-    return translate_call(revert_body("", data, version))[0]
+    call, _ = translate_call(revert_body("", data, version))
+    _revert_empty_follow_up(call, version)
+    return call
 
 
 def translate_completion(
@@ -72,4 +74,11 @@ def translate_completion(
         if version == 1:
             preamble_hash = hash_version_1_preamble(sender.body)
             renderer.response_id = _Version1ResponseId(preamble_hash=preamble_hash)
+    _revert_empty_follow_up(request.call, version)
     return request
+
+
+def _revert_empty_follow_up(call: CallInput, version: int) -> None:
+    """Version 1 hashed a separator even if there was no new message."""
+    if version == 1 and not call.messages and (call.has_parent_tools or not call.tools_message):
+        call.hashed_messages = [b""]
