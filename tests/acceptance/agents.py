@@ -110,7 +110,7 @@ class Agent:
         self.rng = rng = random.Random(self.name)
         self.client = rng.choice(CLIENT_TYPES)()
         self.replies: list[Reply] = []
-        self.deleted_keys: set[tuple[str, str]] = set()
+        self.deleted_ids: set[str] = set()
         self.ended_at = 0.0
         self._load = load
         self._sends_keys = rng.random() < 0.25
@@ -166,12 +166,12 @@ class Agent:
             program = self._get_program(reply)
             exchange = await program.get_call(reply.headers["X-Call-Id"])
             self._load.counts["results read again"] += 1
-            if reply.program_key in self.deleted_keys:
+            if reply.program_id in self.deleted_ids:
                 if exchange.status != 410:
                     self._report(f"deleted {program.program_id} gives {exchange.status}")
             elif exchange.status != 200 or exchange.body["output"]["content"] != reply.text:
                 self._report(f"the stored result of {program.program_id} is {exchange.body}")
-        is_chain_deleted = self.deleted_keys and isinstance(self.client, ChainedResponsesClient)
+        is_chain_deleted = self.deleted_ids and isinstance(self.client, ChainedResponsesClient)
         if self.replies and not (self._has_failed or is_chain_deleted):
             await self.run_turn()
 
@@ -256,8 +256,8 @@ class Agent:
             previous = self.replies[-1]
             previous_id = previous.headers["X-Program-Id"]
             has_ended = turn.tool_names and not previous.tool_calls
-            if has_ended or previous.program_key in self.deleted_keys:
-                if reply.program_key == previous.program_key:
+            if has_ended or previous.program_id in self.deleted_ids:
+                if reply.program_id == previous.program_id:
                     self._report(f"program {program_id} continued after its end")
             elif program_id == previous_id and reply.model != previous.model:
                 if not await self._has_lost_last_reply(previous, reply):
@@ -269,8 +269,7 @@ class Agent:
 
     async def _has_lost_last_reply(self, previous: Reply, reply: Reply) -> bool:
         """Return whether an undelivered answer to this turn has ended the previous program."""
-        path = f"/results?limit=1000&model={previous.model}"
-        page = await self._get_program(previous).send("results", "GET", path)
+        page = await self._get_program(previous).send("results", "GET", "/results?limit=1000")
         outputs = [call["output"] for call in page.body["results"] if call["status"] == "completed"]
         return any(
             o["content"][:16] == reply.text[:16] and not o.get("tool_calls") for o in outputs
@@ -281,8 +280,7 @@ class Agent:
         exchange = await program.send("delete", "DELETE", "")
         if exchange.status not in (200, 410):
             self._report(f"DELETE of {program.program_id} got {exchange.status}")
-        keys = {reply.program_key for reply in self.replies}
-        self.deleted_keys |= {key for key in keys if key[1] == program.program_id}
+        self.deleted_ids.add(program.program_id)
         self._load.counts["deletions"] += 1
 
     def _get_program(self, reply: Reply) -> Program:

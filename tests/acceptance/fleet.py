@@ -4,8 +4,8 @@
     python -m tests.acceptance.fleet stock DIRECTORY
 
 Cell 0 has replicated PostgreSQL. The last cell has SQLite, and is added and removed in turn.
-`stock` runs `agents` and `sdk_programs` on faulty mock servers, adds a cell of a second model, and
-keeps moving an alias between both models. It needs root.
+`stock` runs `agents` and `sdk_programs` on faulty mock servers, with hosts of two models in
+each cell, and keeps moving an alias between both models. It needs root.
 """
 
 import argparse
@@ -55,20 +55,18 @@ PATCHES = (
 
 
 class Fleet:
-    """Each of `cell_models` is "" for simulated engines."""
-
-    def __init__(self, network: Network, directory: Path, settings: str, cell_models: list[str]):
+    def __init__(self, network: Network, directory: Path, settings: str, cell_count: int):
         self.directory, self.nodes = directory, network.nodes
         self.config_path = directory / "fleet.toml"
         self.config = msgspec.toml.decode(settings)
         self.config |= {"secret": "5" * 64, "shard_count": 2, "initial_cell_count": 1, "cells": []}
-        for cell, model in enumerate(cell_models):
+        for cell in range(cell_count):
             counts = (1, 2, 0, 2) if cell else (3, 2, 2, 2)
             for role, count in zip(ROLES, counts, strict=True):
                 for _ in range(count):
                     self._set_arguments(network.add_node(role, cell))
             stores = self.select_nodes("store", cell)
-            entry = {"store": f"sqlite://{stores[0].host}:7000", "model": model}
+            entry = {"store": f"sqlite://{stores[0].host}:7000"}
             entry["schedulers"] = [f"{n.host}:7100" for n in self.select_nodes("scheduler", cell)]
             if not cell:
                 members = [{"name": node.name, "host": node.host} for node in stores]
@@ -172,7 +170,7 @@ async def _run_command(command: tuple[str, ...], log) -> int:
 
 
 async def check_native(network: Network, directory: Path, duration_s: float, seed: int) -> bool:
-    fleet = Fleet(network, directory, "time_scale = 5\n" + native.SETTINGS, ["", ""])
+    fleet = Fleet(network, directory, "time_scale = 5\n" + native.SETTINGS, 2)
     for node in fleet.select_nodes("engine"):
         node.arguments += (f"--engines={ENGINES_PER_HOST}",)
     await fleet.start()
@@ -186,15 +184,17 @@ async def check_native(network: Network, directory: Path, duration_s: float, see
 
 
 async def check_stock(network: Network, directory: Path, duration_s: float, seed: int) -> bool:
-    cell_models = ["large", "small", "large"]
-    fleet = Fleet(network, directory, stock_clients.SETTINGS, cell_models)
+    fleet = Fleet(network, directory, stock_clients.SETTINGS, 3)
     fleet.config["models"] = {"large": {"aliases": [ALIAS]}, "small": {"aliases": []}}
     fleet.config["auth"]["api_keys"][API_KEY] = TENANT
     fleet.config["auth"]["operator_keys"] = [OPERATOR_KEY]
-    servers = {model: DigestServer(model, stock_clients.SERVER_FAULT_RATE) for model in cell_models}
+    servers = {
+        model: DigestServer(model, stock_clients.SERVER_FAULT_RATE)
+        for model in fleet.config["models"]
+    }
     async with AsyncExitStack() as stack:
-        for node in fleet.select_nodes("engine"):
-            ports = servers[cell_models[node.cell]].serve_ports(ENGINES_PER_HOST, CLIENT_HOST)
+        for node, server in zip(fleet.select_nodes("engine"), itertools.cycle(servers.values())):
+            ports = server.serve_ports(ENGINES_PER_HOST, CLIENT_HOST)
             urls = await stack.enter_async_context(ports)
             node.arguments += tuple(f"--server-url={url}" for url in urls)
         await fleet.start()

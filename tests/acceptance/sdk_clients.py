@@ -26,9 +26,8 @@ class Reply:
     response_id: str | None = None
 
     @property
-    def program_key(self) -> tuple[str, str]:
-        """A program ID names one program in each model."""
-        return self.model, self.headers["X-Program-Id"]
+    def program_id(self) -> str:
+        return self.headers["X-Program-Id"]
 
 
 @dataclass

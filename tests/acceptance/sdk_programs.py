@@ -73,7 +73,7 @@ class SdkLoad:
 
     async def _run_calls(self, program: SdkProgram) -> None:
         rng, messages = random.Random(program.program_id), []
-        model, parent = rng.choice([ALIAS, *self._load.servers]), None
+        models, parent = {name: name for name in self._load.servers}, None
         for index in range(rng.choice([1, 5, 25])):
             word_count = rng.choice([1, 30, 200])
             padding = rng.choice(["", 'é\u2028"\\ ']) + rng.randbytes(rng.choice([0, 4000])).hex()
@@ -81,6 +81,7 @@ class SdkLoad:
                 "role": "user",
                 "content": f"{padding} words={word_count} tools=0 reasoning=0",
             }
+            model = rng.choice([ALIAS, *self._load.servers])
             request = CallRequest([message], parent, model=model)
             call = await self._client.run_call(program.program_id, f"c{index}", request)
             program.results.append((time.monotonic(), request, call))
@@ -88,9 +89,11 @@ class SdkLoad:
                 if call.status == "cancelled" and not self._can_be_deleted(program):
                     self._report(program, f"a call was cancelled: {call}")
                 return
+            if call.sequence != index + 1:
+                self._report(program, f"call {index} has the sequence number {call.sequence}")
             messages.append(message)
             self._check_output(program, call, messages, word_count)
-            if call.model != (program.results[0][2].model if model == ALIAS else model):
+            if call.model != models.setdefault(model, call.model):
                 self._report(program, f"{call.model} answered call {index} for {model}")
             messages.append({"role": "assistant", "content": call.text})
             parent = call.call_id

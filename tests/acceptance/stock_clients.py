@@ -44,7 +44,7 @@ def check_backup(load: AgentLoad, backup_directory: Path) -> None:
             if not isinstance(agent.client, ChainedResponsesClient):
                 load.violations.append(f"the backup has an unneeded prompt of {agent.name}")
         for reply in agent.replies:
-            if reply.program_key in agent.deleted_keys and reply.text[:29] in markers:
+            if reply.program_id in agent.deleted_ids and reply.text[:29] in markers:
                 load.violations.append(f"the backup has the deleted output {reply.text[:29]}")
 
 

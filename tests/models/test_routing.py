@@ -138,6 +138,9 @@ def test_outage_of_one_model_delays_no_other(fleet, stopped_name):
         1,
         True,
     )
+    for model, expected_count in ((stopped_name, 1), (name, 0)):
+        tenants = fleet.http.get(f"/dashboard/overview?model={model}").json()["tenants"]
+        assert sum(row["rejections"]["program_count"] for row in tenants) == expected_count
     metrics = fleet.http.get("/metrics").text
     for series, model, count in (
         ("engines", name, 1),

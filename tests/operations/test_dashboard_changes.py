@@ -138,7 +138,7 @@ def test_each_model_shows_its_own_servers_and_health(tmp_path, page):
         wait_until(lambda: run_plas("status", "--data-dir", fleet.data_dir).returncode == 0)
         for model, call_count in (("llama", 1), ("large", 2)):
             with Client(url, model=model) as client:
-                run_chain(client, "p", call_count)
+                run_chain(client, model, call_count)
         open_dashboard(page, url)
         expect(get_total(page, "Calls completed")).to_have_text("3")
         page.get_by_label("Show").select_option("model large")
@@ -146,13 +146,11 @@ def test_each_model_shows_its_own_servers_and_health(tmp_path, page):
 
         process.kill()
         health = page.get_by_role("status")
-        expect(health).to_contain_text(
-            "1 of 2 shards unavailable: no engine can serve in model llama"
-        )
-        expect(health).to_contain_text("1 of 2 engines missing in model llama")
+        expect(health).to_contain_text("No engine can serve model llama")
+        expect(health).to_contain_text("1 of 2 engines missing")
         for model, expected in (
-            ("llama", ["no engine can serve", "0 of 1", "0", "1"]),
-            ("large", ["serving", "1 of 1", "1", "0"]),
+            ("llama", ["no engine can serve", "0 of 1", "0"]),
+            ("large", ["serving", "1 of 1", "1"]),
         ):
-            assert get_cells(page, "models", model).all_inner_texts()[1:5] == expected
+            assert get_cells(page, "models", model).all_inner_texts()[1:4] == expected
         expect(get_total(page, "Engines serving")).to_have_text("1")

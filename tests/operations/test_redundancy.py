@@ -16,7 +16,7 @@ from plas.protocol.wire import HostSummary
 from plas.scheduler.server.host_registry import MISSING_HOST_RETENTION_S, HostRegistry
 from tests.engine.helpers import wait_until
 from tests.engine.mock_server import run_mock_server
-from tests.models.fleet import ModelFleet
+from tests.models.fleet import SIMULATED_MODELS, ModelFleet
 from tests.operations.helpers import (
     DEPLOY_DIRECTORY,
     PLAS,
@@ -66,14 +66,17 @@ def test_a_late_server_of_a_second_model_is_not_missing_from_the_first(tmp_path)
         assert fleet.get_answering_model("small") == "small"
 
 
-def test_shipped_scrape_sees_every_model_through_any_gateway(tmp_path):
+def test_shipped_scrape_sees_every_cell_and_model_through_any_gateway(tmp_path):
     [cell] = re.findall(
         r"params: \{cell: \[(\w+)\]", (DEPLOY_DIRECTORY / "prometheus.yml").read_text()
     )
     with ModelFleet(tmp_path) as fleet:
-        fleet.start()
-        fleet.servers["small"].stop()
-        expected = {'plas_missing_engines{cell="0"} 0.0', 'plas_missing_engines{cell="1"} 1.0'}
+        fleet.start(SIMULATED_MODELS, names=[], options=["--engines=4", "--cells=2"])
+        expected = {
+            f'plas_model_engines{{cell="{index}",model="{model}"}} 1.0'
+            for index in range(2)
+            for model in ("large", "small")
+        }
         for gateway in fleet.cluster.read_processes("gateway"):
             url = f"http://{gateway['address']}/metrics"
             wait_until(

@@ -17,7 +17,13 @@ from plas.gateway.context import Gateway
 from plas.gateway.operations.collection import StatsByShard, list_cell_shards, query_shards
 from plas.gateway.operations.events import CellObserver
 from plas.gateway.operations.rejections import RejectionHistory
-from plas.gateway.operations.scopes import Scope, list_scope_cells, list_scopes, select_shards
+from plas.gateway.operations.scopes import (
+    FLEET,
+    Scope,
+    list_scope_cells,
+    list_scopes,
+    select_shards,
+)
 from plas.gateway.operations.shard_states import (
     ObservedShard,
     group_by_cell,
@@ -115,7 +121,8 @@ class FleetHistory:
         )
         self.events = deque([Event(self.started_at, gateway.cell, "A gateway started")], MAX_EVENTS)
         self.observers: defaultdict[int, CellObserver] = defaultdict(CellObserver)
-        self.rejections = RejectionHistory()
+        self._rejections: defaultdict[Scope, RejectionHistory] = defaultdict(RejectionHistory)
+        """Of the fleet, and of each model."""
         self.watched_at = 0.0
         """The time of the last dashboard request. Times are Unix seconds."""
         self._gateway = gateway
@@ -137,16 +144,24 @@ class FleetHistory:
             await asyncio.sleep(SAMPLE_INTERVAL_S)
 
     async def fetch_stats(self, requests: Iterable[tuple[ShardAddress, GetStats]]) -> StatsByShard:
-        """Return the replies to `requests`, and bring `rejections` up to date with them."""
-        gateway, rejections = self._gateway, self.rejections
+        """Return the replies to `requests`, and add their reports of rejections."""
+        gateway, rejections = self._gateway, self._rejections[FLEET]
         requests = [
             (address, replace(request, rejection_cursor=rejections.get_cursor(address)))
             for address, request in requests
         ]
         stats_by_shard = cast(StatsByShard, await query_shards(gateway, requests))
         slot_map = gateway.owners.slot_map
-        rejections.add_reports(slot_map, observe_shards(slot_map, stats_by_shard), time.time())
+        shards, now = observe_shards(slot_map, stats_by_shard), time.time()
+        for scope in list_scopes(slot_map):
+            if scope.kind != "cell":
+                scope_shards = select_shards(slot_map, shards, scope)
+                self._rejections[scope].add_reports(slot_map, scope_shards, now)
         return stats_by_shard
+
+    def get_rejections(self, scope: Scope) -> RejectionHistory:
+        """For a cell, return the history of the fleet, which can be filtered by cell."""
+        return self._rejections[scope if scope.kind == "model" else FLEET]
 
     def _add_samples(self, shards: list[ObservedShard], now: float) -> None:
         slot_map, shards_by_cell = self._gateway.owners.slot_map, group_by_cell(shards)
@@ -174,7 +189,7 @@ class FleetHistory:
         increases, answers = [], self._last_answers.setdefault(scope, {})
         for cell, index, _, stats in shards:
             last_answer = last_answers.get((cell, index))
-            rejected_count = self.rejections.program_counts[cell, index]
+            rejected_count = self.get_rejections(scope).program_counts[cell, index]
             if answer := _Answer(now, stats, rejected_count) if stats else last_answer:
                 answers[cell, index] = answer._replace(rejected_count=rejected_count)
             if last_answer:

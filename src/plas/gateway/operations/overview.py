@@ -89,7 +89,9 @@ class OverviewBuilder:
         activities = [stats.activity for stats in list_answers(shards) if stats.activity]
         programs = [program for activity in activities for program in activity.recent_programs]
         programs.sort(key=lambda program: program.service_us, reverse=True)
-        rejections = history.rejections.sum_by_tenant(cells if scope.kind == "cell" else None, now)
+        rejections = history.get_rejections(scope).sum_by_tenant(
+            cells if scope.kind == "cell" else None, now
+        )
         return {
             "time_unix_s": now,
             "started_unix_s": history.started_at,
@@ -108,7 +110,7 @@ class OverviewBuilder:
             "slowdowns": summarize_slowdowns(activities),
             "unadmitted_program_count": sum(item.unadmitted_program_count for item in activities),
             "tenants": summarize_tenants(activities, rejections, gateway.config.tenants),
-            "has_gaps": history.rejections.has_gaps(shards, now),
+            "has_gaps": history.get_rejections(scope).has_gaps(shards, now),
             "engines": summarize_engines(shards, history.observers),
             "programs": programs[:MAX_RECENT_PROGRAMS],
         }

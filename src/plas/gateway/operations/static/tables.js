@@ -66,7 +66,8 @@ export function drawParts({ models, cells, cluster, scope_cells: scopeCells, sta
     "#Needed": (row) => formatCount(row.desired_engine_count),
     "#Utilization": (row) => formatPercent(row.utilization),
   };
-  drawTable("models", models, { "Model": (row) => row.model || "–", ...summaryColumns }, getSeverity);
+  const { "#Missing": _, ...modelColumns } = summaryColumns; // A missing server reports no model.
+  drawTable("models", models, { "Model": (row) => row.model || "–", ...modelColumns }, getSeverity);
   drawTable("cells", cells, { "Cell": (row) => row.cells[0], ...summaryColumns }, getSeverity);
   const formatField = (field) => (row) => (row.owner === null ? UNKNOWN : formatCount(row[field]));
   drawTable("shards", cluster.shards.filter((row) => scopeCells.includes(row.cell)), {
