@@ -76,9 +76,8 @@ class Harness:
         self._loading.pop(attempt_id, None)
 
     def dispatch_call(self, attempt_id: int, service_us: int = 0, **fields: Any) -> None:
-        engine = fields.pop("guest", self.engine)
-        fields = {"engine": engine.spec.engine, "attained_service_us": service_us, **fields}
-        engine.handle_command(build_dispatch(attempt_id, **fields), self.now)
+        fields = {"engine": self.engine.spec.engine, "attained_service_us": service_us, **fields}
+        self.engine.handle_command(build_dispatch(attempt_id, **fields), self.now)
         attempt_id, dispatch = self._loading.popitem()
         conversation = assemble_conversation(self.prompt_parts, dispatch.sampling.options)
         self.engine.accept_conversation(attempt_id, conversation, self.now)

@@ -7,7 +7,8 @@ from tests.engine.helpers import TIMEOUT_S, wait_until
 from tests.engine.mock_server import build_text
 from tests.engine.server_fleet import Fleet
 
-LONG_PROMPT = "x" * 240_000
+LONG_PROMPT = "x" * 120_000
+"""By its estimate, it fits the smaller server, which counts one token per byte."""
 CALL_COUNT = 12
 
 
@@ -29,7 +30,7 @@ def test_long_prompt_runs_on_the_larger_server_of_another_shard(fleet):
 
     for index in range(CALL_COUNT):
         assert "w3" in post_prompt(index, LONG_PROMPT).text
-        assert post_prompt(CALL_COUNT + index, 2 * LONG_PROMPT).status_code == 400
+        assert post_prompt(CALL_COUNT + index, 4 * LONG_PROMPT).status_code == 400
     assert fleet.servers[0].requests
     assert fleet.client.get_cluster().engine_count == 2
 

@@ -71,7 +71,7 @@ def test_event_of_a_drained_server_sets_no_timer_in_its_former_group():
     owner.group.collect_reports(harness.engine)
     assert harness.engine.next_event_at < 2.0 < owner.group.next_event_at
     owner.group.advance(2.0)
-    assert owner.group.drained == [harness.engine]
+    assert 0 not in owner.group.engines
 
 
 def test_other_attempts_are_reported_once_per_progress_interval():

@@ -125,7 +125,7 @@ class VirtualServer(Simulation):
             stall_timeout_s=STALL_TIMEOUT_S,
         )
         self.engine = enrolment.engine
-        serving = asyncio.create_task(enrolment.serve(0))
+        serving = asyncio.create_task(enrolment.serve())
         while not serving.done():
             await asyncio.sleep(TICK_S)
             if self.engine.next_event_at <= self.now:

@@ -14,6 +14,7 @@ from tests.fault_simulation.fleet.models import ModelFleetScenario
 from tests.fault_simulation.fleet.recovery import RecoveryScenario
 from tests.fault_simulation.fleet.scenario import FleetScenario
 from tests.fault_simulation.fleet.servers import ServerFleetScenario
+from tests.fault_simulation.fleet.sharing import SharingScenario, SharingServerScenario
 from tests.fault_simulation.resizing_cluster import ResizingCluster
 
 
@@ -48,6 +49,8 @@ def main():
         ("--recovery", RecoveryScenario, "replace stores of a fleet, and crash its recoveries"),
         ("--server-fleet", ServerFleetScenario, "like --fleet, with servers behind the adapter"),
         ("--model-fleet", ModelFleetScenario, "like --fleet, with three models and a rollout"),
+        ("--sharing", SharingScenario, "like --fleet, with engines that serve several cells"),
+        ("--server-sharing", SharingServerScenario, "like --sharing, with servers"),
     ):
         scenarios.add_argument(
             option, dest="scenario", action="store_const", const=scenario_type, help=description

@@ -82,7 +82,7 @@ class SchedulerNode(Node):
             self.shard.tick(self.read_clock())
             validate_state(self.shard)
             for peer in self.cluster.peers:
-                self.network.send(self, peer, Announcement([(0, self.shard.epoch, 0)], []))
+                self.network.send(self, peer, Announcement({0: self.shard.epoch}, []))
             self.flush()
 
     def send_heartbeat(self):
@@ -186,8 +186,8 @@ class PeerNode(Node):
     def receive(self, source, message):
         if not isinstance(message, Announcement):
             self.handle_message(source, message)
-        elif message.shards[0][1] > self.epoch:
-            self.owner, self.epoch = source, message.shards[0][1]
+        elif message.epochs[0] > self.epoch:
+            self.owner, self.epoch = source, message.epochs[0]
             self.handle_owner_change()
 
     def send(self, message):
@@ -206,7 +206,7 @@ class HostNode(PeerNode):
         if self.group is not None:
             self.record_work()
         self.boot_count += 1
-        self.owner, self.epoch = None, 0
+        self.owner, self.epoch, self.draining = None, 0, set()
         incarnation = self.network.rng.getrandbits(60)
         self.group = EngineGroup(self.cluster.shard_index, self.name, incarnation, 1.0, self.send)
         self.advanced_at = self.read_clock()
@@ -224,11 +224,13 @@ class HostNode(PeerNode):
 
     def drain_engine(self, index):
         if index in self.group.engines:
+            self.draining.add(index)
             self.group.drain_engine(index)
 
     def fail_engine(self, index):
         if index in self.group.engines:
             self.flush()
+            self.draining.discard(index)
             self.group.fail_engine(index, "injected failure")
             self.call_later(self.network.rng.uniform(0, 3), self.add_engine, index)
 
@@ -254,8 +256,8 @@ class HostNode(PeerNode):
         self.group.advance(self.advanced_at)
         self.record_work()
         self.group.flush(self.advanced_at)
-        while self.group.drained:
-            index = self.group.drained.pop().spec.engine
+        for index in sorted(self.draining - self.group.engines.keys()):
+            self.draining.remove(index)
             self.call_later(self.network.rng.uniform(0, 1), self.add_engine, index)
 
     def record_work(self):

@@ -71,7 +71,7 @@ class ScriptedScheduler:
         self._loop.call(lambda: [connection.close() for connection in list(self.connections)])
 
     def _build_announcement(self):
-        return Announcement([(0, self._epoch, 1)] if self._epoch else [], [])
+        return Announcement({0: self._epoch} if self._epoch else {}, [])
 
     def _receive_messages(self, connection, messages):
         for message in messages:

@@ -30,7 +30,7 @@ class RemoteCell:
     def receive_pings(self, connection, pings):
         self.pings += pings
         if not self.is_paused:
-            connection.send(Announcement([(0, 1, 1)], []))
+            connection.send(Announcement({0: 1}, []))
 
 
 @contextlib.asynccontextmanager
@@ -99,7 +99,7 @@ def test_silent_connection_is_reset_so_that_its_requests_are_not_retransmitted()
     asyncio.run(run_test())
 
 
-@pytest.mark.parametrize("message", [Announcement([], [], map_version=3), Redirect(1, 3)])
+@pytest.mark.parametrize("message", [Announcement({}, [], map_version=3), Redirect(1, 3)])
 def test_only_one_cell_is_asked_for_a_later_slot_map(message):
     async def run_test():
         request = MapRequest()

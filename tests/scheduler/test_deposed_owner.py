@@ -87,7 +87,7 @@ def test_gateway_is_unhealthy_if_its_owner_can_have_an_unreachable_successor(
         directory, owner = gateway.owners.cells.own_link.directory, RecordingConnection()
         standby = RecordingConnection() if reaches_standby else None
         directory._connections = dict(zip(cell.schedulers, (owner, standby), strict=True))
-        directory._receive(owner, [Announcement([(0, 1, 1)], [], has_store=has_store)])
+        directory._receive(owner, [Announcement({0: 1}, [], has_store=has_store)])
         exchange = Exchange()
         with suppress(HttpError):
             check_health(gateway, exchange)

@@ -1,8 +1,8 @@
 """Run engines: simulated ones, or adapters of real servers.
 
-With --config, the engines join the cell's shards. With --standalone, each simulated engine serves
-HTTP by itself, first come first served, so that another router can be measured in front of them.
-SIGHUP reloads the keys and the limits.
+With --config, the engines start in the shards of --cell, and serve any shard that needs them. With
+--standalone, each simulated engine serves HTTP by itself, first come first served, so that another
+router can be measured in front of them. SIGHUP reloads the keys and the limits.
 """
 
 import argparse
@@ -117,17 +117,16 @@ def run(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def _build_spec(
-    arguments: argparse.Namespace, index: int, shard_count: int
-) -> tuple[EngineSpec, int]:
-    """Return the specification of engine `index`, and the shard in which it starts."""
-    index_in_shard, shard = divmod(arguments.first_engine_index + index, shard_count)
+def _build_spec(arguments: argparse.Namespace, index: int, shard_count: int) -> EngineSpec:
+    index_in_shard = (arguments.first_engine_index + index) // shard_count
     cache_tokens = arguments.server_cache_tokens or ENGINE_PRESETS[arguments.engine_preset]
     speed = arguments.engine_speeds[index_in_shard % len(arguments.engine_speeds)]
     host_tier = HOST_TIER_PRESETS.get(arguments.engine_preset)
     name = f"{arguments.name}/{index}"
     model = arguments.server_model or SIMULATED_MODEL
-    return EngineSpec(index, name, cache_tokens, speed, host_tier=host_tier, model=model), shard
+    return EngineSpec(
+        index, name, cache_tokens, speed, host_tier=host_tier, model=model, cell=arguments.cell
+    )
 
 
 async def _run_host(config: ClusterConfig, arguments: argparse.Namespace) -> None:
@@ -139,6 +138,7 @@ async def _run_host(config: ClusterConfig, arguments: argparse.Namespace) -> Non
         engine_count,
         arguments.ledger_dir,
         arguments.server_url,
+        arguments.first_engine_index,
     )
     shard_count = config.get_shard_count(arguments.cell) or 1
     services = [host.run()]
@@ -150,14 +150,14 @@ async def _run_host(config: ClusterConfig, arguments: argparse.Namespace) -> Non
 
         model = FleetModel(arguments.server_model, host.list_fleet_models)
         for index, settings in enumerate(build_server_settings(arguments)):
-            spec, shard = _build_spec(arguments, index, shard_count)
+            spec = _build_spec(arguments, index, shard_count)
             driver = ServerDriver(host, config, spec=spec, settings=settings, model=model)
-            services.append(driver.run(shard))
+            services.append(driver.run())
             config_handlers.append(driver.apply_config)
     else:
         for index in range(arguments.engines):
-            spec, shard = _build_spec(arguments, index, shard_count)
-            host.add_engine(SimulatedEngine(spec, config.policy, random.Random()), shard)
+            spec = _build_spec(arguments, index, shard_count)
+            host.add_engine(SimulatedEngine(spec, config.policy, random.Random()))
 
     def apply_config(reloaded: ClusterConfig) -> None:
         for handle_config in config_handlers:
@@ -177,7 +177,7 @@ async def _run_standalone(arguments: argparse.Namespace) -> None:
     clock = ModelClock(arguments.time_scale or 1.0)
     engines, urls = [], []
     for index in range(arguments.engines):
-        engine = StandaloneEngine(_build_spec(arguments, index, 1)[0], clock)
+        engine = StandaloneEngine(_build_spec(arguments, index, 1), clock)
         port = await engine.server.listen(join_address(host, first_port and first_port + index))
         engines.append(engine)
         urls.append(f"http://{join_address(host, port)}")

@@ -180,11 +180,10 @@ class Coordinator:
             await self._fleet.sleep(STEP_INTERVAL_S)
             stats = await self._collect_stats(slot_map.cells)
             for cell, shard in list_shards(cells):
-                if not stats[cell, shard].engine_count:
+                if not stats[cell, shard].load.capacity:
                     raise ShardUnavailableError(f"shard {shard} of cell {cell} has no engine")
-            for (cell, _), shard_stats in stats.items():
-                for engine in shard_stats.engines:
-                    capacities[cell][engine.spec.name] = _compute_capacity(engine.spec)
+            for spec in (engine.spec for item in stats.values() for engine in item.engines):
+                capacities.setdefault(spec.cell, {})[spec.name] = _compute_capacity(spec)
         weights: dict[ShardAddress, float] = {}
         for cell, shard in list_shards(cells):
             mean_capacity = fmean(capacities[cell].values() or [1.0])

@@ -47,9 +47,8 @@ class Engine(Protocol):
     def resume(self, now: float) -> None: ...
 
 
-@runtime_checkable
-class MovableEngine(Engine, Protocol):
-    """An engine that can move to another shard while it has attempts. A guest cannot."""
+class ShareableEngine(Engine, Protocol):
+    """An engine that can run the attempts of several shards, whose leases end at other times."""
 
     def set_suspended_attempts(self, attempt_ids: set[int], now: float) -> None:
         """Suspend only these attempts, and release the others. `resume` does not release them."""
@@ -63,19 +62,6 @@ class PromptCounter(Protocol):
         """Report `PromptCounted` later."""
 
 
-@runtime_checkable
-class SharedEngine(Engine, Protocol):
-    """An engine that can also run the calls of further shards."""
-
+class SuspectableEngine(Engine, Protocol):
     is_suspected: bool
     """It continues its attempts, but no shard may count it or give it further ones."""
-
-    def create_guest(self, index: int) -> Engine:
-        """Return an engine with `EngineSpec.is_guest`, whose attempts run on this one."""
-
-    def remove_guest(self, index: int) -> None:
-        """The guest's attempts must have ended."""
-
-
-def is_suspected(engine: Engine) -> bool:
-    return isinstance(engine, SharedEngine) and engine.is_suspected

@@ -57,6 +57,11 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
     foreground_call_count: int = 0
     context_tokens: int = 0
     foreground_tokens: int = 0
+    other_call_count: int = 0
+    other_tokens: int = 0
+    """The parts of `call_count` and `context_tokens` that stand for the load of other shards."""
+    fraction: float = 1.0
+    """That of the `EngineShare` for which `promotions_end_at` holds."""
     step_s: float = 0.0
     """The time in which every active context gets one token."""
     token_share: float = 0.0
@@ -84,6 +89,22 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
             + call_count * self.sequence_s
             + self.context_tokens * self.context_token_s
         )
+
+    def apply_share(self, max_occupancy: float, now: float) -> None:
+        """Count the other shards' load, but only up to their fractions, so that none starves."""
+        share = self.handle.share
+        other_fraction, cache_tokens = 1 - share.fraction, max_occupancy * self.spec.cache_tokens
+        call_count = min(share.other_call_count, int(other_fraction * self.slot_count))
+        token_count = min(share.other_tokens, int(other_fraction * cache_tokens))
+        self.call_count += call_count - self.other_call_count
+        self.add_tokens(token_count - self.other_tokens, BACKGROUND)
+        self.other_call_count, self.other_tokens = call_count, token_count
+        if (reserved_s := self.promotions_end_at - now) > 0:
+            self.promotions_end_at = now + reserved_s * self.fraction / share.fraction
+        self.fraction = share.fraction
+
+    def count_own_calls(self) -> int:
+        return self.call_count - self.other_call_count
 
     def excludes_call(self, call: OpenCall) -> bool:
         return is_call_excluded(call, self.excluded_tenants)
@@ -152,7 +173,8 @@ class EnginePool:
     def bound_slot_wait_s(self) -> float:
         """Return the wait for a slot of a server that cannot preempt, behind all open calls."""
         waits_s = (
-            load.blocked_s * math.ceil(self.call_count / load.slot_count) for load in self.loads
+            load.blocked_s * math.ceil(self.call_count / (load.fraction * load.slot_count))
+            for load in self.loads
         )
         return max(waits_s, default=0.0)
 

@@ -51,6 +51,12 @@ class Policy(Protocol):
 
     def update_engine(self, engine: EngineHandle, status: EngineStatus, now: float) -> None: ...
 
+    def update_share(self, engine: EngineHandle, now: float) -> None:
+        """`engine.share` has changed."""
+
+    def claim_slots(self, now: float) -> float:
+        """Return the slots of active programs by which shared engines are divided."""
+
     def check_admission(self, tenant: str, is_retry: bool, now: float) -> Rejection | None:
         """Return None to accept a new program. `is_retry` says that it was rejected before."""
 

@@ -19,6 +19,9 @@ DEADLINE_SLACK_S = 7.0
 DEADLINE_LOAD = 0.2
 """For a recompute, each call without slack counts as this share of a step's overhead, or of the
 cache. Recomputes thus gather on the engines that can run long steps."""
+BORROWED_LOAD = 0.5
+"""A borrowed engine counts as slower by this share of a step's overhead. Its shards see each
+other's calls late, and would otherwise all choose it at once."""
 RESTORED_CONTEXT_WEIGHT = 3
 """An uncached background call counts its own context this many times against `restore_watermark`.
 An engine that holds only a few contexts needs that headroom for those which are between calls."""
@@ -96,6 +99,8 @@ class Placement:
                 cost_s += deadline_load * load.deadline_weight * load.overhead_s
             if load in matches:
                 cost_s -= load.compute_recompute_s(matches[load]) / SLACK_HORIZON_STEPS
+            elif load.handle.share.is_borrowed:
+                cost_s += BORROWED_LOAD * load.overhead_s
             if cost_s < best_cost_s and self._has_capacity(call, load, priority_class):
                 best, best_cost_s = load, cost_s
         return best
@@ -160,5 +165,5 @@ class Placement:
             occupancy = load.context_tokens * load.token_share + min(
                 own_share, RESERVED_CACHE_SHARE
             )
-            has_cache = occupancy < parameters.restore_watermark or not load.call_count
+            has_cache = occupancy < parameters.restore_watermark or not load.count_own_calls()
         return has_cache and _has_slot(call, load, priority_class)

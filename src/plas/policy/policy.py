@@ -34,7 +34,7 @@ from plas.policy.slots import ActiveSlots, count_slots
 from plas.policy.tiers import TieredPlacement
 from plas.policy.views import EngineHandle, OpenCall, PoolMember, Program
 from plas.protocol.cost_model import ENGINE_PRESETS
-from plas.protocol.engines import EngineSpec, EngineStatus, Finished, ReleaseContext
+from plas.protocol.engines import WHOLE_ENGINE, EngineSpec, EngineStatus, Finished, ReleaseContext
 from plas.protocol.priority import (
     BACKGROUND,
     BACKGROUND_PRIORITY,
@@ -67,11 +67,13 @@ class PlasPolicy:
         self._configure(has_host_tier=False)
         self._overdue_wait_s = compute_overdue_wait_s(settings)
         self._next_schedule_at = -math.inf
+        self._claimed_count = 0.0
         self._timed_out_call: OpenCall | None = None
         """A call that `release_call` found to be past the threshold. `enqueue_call` follows."""
 
     def add_engine(self, engine: EngineHandle, now: float) -> None:
         self._pool.add_engine(engine)
+        self._pool.get_load(engine).apply_share(self._parameters.restore_watermark, now)
         self._handle_engine_change(now)
 
     def remove_engine(self, engine: EngineHandle, now: float) -> None:
@@ -82,6 +84,7 @@ class PlasPolicy:
         load = self._pool.get_load(engine)
         if load.spec is not engine.spec:
             self._pool.apply_spec(load)
+            load.apply_share(self._parameters.restore_watermark, now)
             self._handle_engine_change(now)
         load.token_share = status.unshared_ratio / load.spec.cache_tokens
         load.blocked_s = status.blocked_s
@@ -92,11 +95,26 @@ class PlasPolicy:
         for owner in status.evicted_programs:
             self._contexts.record_eviction(load, owner)
 
+    def update_share(self, engine: EngineHandle, now: float) -> None:
+        load = self._pool.get_load(engine)
+        previous_count = load.other_call_count
+        load.apply_share(self._parameters.restore_watermark, now)
+        self._apply_shares()
+        if load.other_call_count < previous_count:
+            self._next_schedule_at = now
+
+    def claim_slots(self, now: float) -> float:
+        """A claim does not fall during promotions, whose rate the progress bound relies on."""
+        is_promoting = self._promotions or any(x.promotions_end_at > now for x in self._pool.loads)
+        self._claimed_count = max(self._slots.used_count, self._claimed_count * bool(is_promoting))
+        return self._claimed_count
+
     def set_tenants(self, tenants: Mapping[str, TenantSettings]) -> None:
         self._tenants.replace_settings(tenants)
 
     def apply_limits(self) -> None:
         self._promotions.costs = self._build_costs()
+        self._apply_shares()
 
     def check_admission(self, tenant: str, is_retry: bool, now: float) -> Rejection | None:
         state = self._tenants.ensure_tenant(tenant)
@@ -230,10 +248,10 @@ class PlasPolicy:
         desired_speed = self._monitor.demand.compute_desired_speed(
             self._parameters.slowdown_target, total_speed
         )
-        return desired_speed / total_speed * max(len(self._pool.loads), 1)
+        return desired_speed / total_speed * self._count_engines()
 
     def add_demand(self, engine_count: float) -> None:
-        mean_speed = self._promotions.costs.total_speed / max(len(self._pool.loads), 1)
+        mean_speed = self._promotions.costs.total_speed / self._count_engines()
         self._monitor.demand.add_desired_speed(
             self._parameters.slowdown_target, engine_count * mean_speed
         )
@@ -259,10 +277,17 @@ class PlasPolicy:
         has_host_tier = all(spec.host_tier and not spec.is_server for spec in specs)
         if specs and has_host_tier != self._has_host_tier:
             self._configure(has_host_tier)
-        self._slots.engine_count = len(specs)
-        self._promotions.costs = self._build_costs()
-        self._admission.total_speed = self._promotions.costs.total_speed
+        self.apply_limits()
         self._next_schedule_at = now
+
+    def _apply_shares(self) -> None:
+        shares = [load.handle.share for load in self._pool.loads]
+        self._slots.apply_shares(shares)
+        self._promotions.costs.apply_shares(shares or [WHOLE_ENGINE])
+        self._admission.total_speed = self._promotions.costs.total_speed
+
+    def _count_engines(self) -> float:
+        return sum(load.fraction for load in self._pool.loads) or 1.0
 
     def _raise_slots(self, member: PoolMember, slot_count: float) -> None:
         """Make `member`, which has a queued or bound call, take at least `slot_count` slots."""
@@ -357,7 +382,8 @@ class PlasPolicy:
             call, cost_s = promotions.select_call(now)
             cached = self._contexts.find_cached_engine(call)
             load = self._placement.select_for_promotion(call, cached, free_before)
-            load.promotions_end_at = max(load.promotions_end_at, now) + cost_s / load.spec.speed
+            reserved_s = cost_s / (load.spec.speed * load.fraction)
+            load.promotions_end_at = max(load.promotions_end_at, now) + reserved_s
             get_program_state(call.member).promoted_at = now
             entry = self._queue.remove_call(call)
             priority = self._update_priority(call, entry.priority_class, now)

@@ -16,7 +16,7 @@ from plas.policy.heap import KeyedHeap
 from plas.policy.slots import SLOT_TOKENS, ActiveSlots, count_slots
 from plas.policy.views import OpenCall
 from plas.protocol.cost_model import MAX_STEP_TOKENS, PS_PER_S
-from plas.protocol.engines import TRANSFER_TIMEOUT_S, EngineSpec
+from plas.protocol.engines import TRANSFER_TIMEOUT_S, WHOLE_ENGINE, EngineShare, EngineSpec
 from plas.protocol.settings import PolicySettings
 
 SMALL_CALL_TOKENS = 2048 + 2 * PROMOTION_QUANTUM_TOKENS
@@ -53,10 +53,12 @@ def estimate_promotion_us(spec: EngineSpec, prompt_tokens: int, cached_tokens: i
 
 def estimate_overflow_us(load: EngineLoad) -> float:
     """Return the expected cost of promoting the bound calls that exceed the engine's cache."""
-    if not load.call_count or (occupancy := load.context_tokens * load.token_share) <= 1:
+    call_count, tokens = load.count_own_calls(), load.context_tokens - load.other_tokens
+    occupancy = (tokens + load.handle.share.other_tokens) * load.token_share
+    if not call_count or occupancy <= 1:
         return 0.0
-    call_us = estimate_promotion_us(load.spec, load.context_tokens // load.call_count, 0)
-    return load.call_count * (1 - 1 / occupancy) * call_us
+    call_us = estimate_promotion_us(load.spec, tokens // call_count, 0)
+    return call_count * (1 - 1 / occupancy) * call_us
 
 
 def _get_batch_limits(spec: EngineSpec, parameters: BatchParameters) -> tuple[int, int]:
@@ -88,10 +90,8 @@ class PromotionCosts:
         }
         self._context_tokens = context_tokens
         self._min_speed = min(spec.speed for spec in specs)
-        self.total_speed = sum(spec.speed for spec in specs)
-        self._speed_by_context: dict[int, float] = defaultdict(float)
-        for spec in specs:
-            self._speed_by_context[min(context_tokens, get_context_limit(spec))] += spec.speed
+        self._specs = specs
+        self.apply_shares([WHOLE_ENGINE] * len(specs))
         self._small_cost_s = self.compute_cost_s(SMALL_CALL_TOKENS)
         # The cost per slot is highest at one end of the range of sizes, except that
         # `compute_cost_s` rounds two step counts up.
@@ -99,6 +99,19 @@ class PromotionCosts:
         self.slot_cost_s = max(self.compute_cost_s(size) / count_slots(size) for size in sizes)
         """No call costs more than this per slot."""
         self.slot_cost_s += 2 * max(spec.cost_model.step_overhead_s for spec in specs)
+
+    def apply_shares(self, shares: Sequence[EngineShare]) -> None:
+        """`shares` are in the order of the engines."""
+        self.shard_count = max(share.shard_count for share in shares)
+        """The most shards that share one of the engines."""
+        self._equal_engine_count = sum(1 / share.shard_count for share in shares)
+        self._speeds: dict[int, list[float]] = defaultdict(lambda: [0.0, 0.0])
+        """By context length, the shard's speed with its fractions, and with equal fractions."""
+        for spec, share in zip(self._specs, shares, strict=True):
+            speeds = self._speeds[min(self._context_tokens, get_context_limit(spec))]
+            speeds[0] += spec.speed * share.fraction
+            speeds[1] += spec.speed / share.shard_count
+        self.total_speed = sum(speed for speed, _ in self._speeds.values())
 
     def compute_cost_s(self, prompt_tokens: int) -> float:
         """Return the most engine time that a cold prefill and one quantum of output can take."""
@@ -119,10 +132,9 @@ class PromotionCosts:
             cost_s = max(cost_s, work_ps / PS_PER_S + step_count * cost_model.step_overhead_s)
         return cost_s
 
-    def compute_overtaking_wait_s(self, threshold_s: float, program_count: float) -> float:
-        """Return the wait after which a small call overtakes, among `program_count` programs."""
-        small_calls_s = program_count * self._small_cost_s / self.total_speed
-        return max(threshold_s, small_calls_s / MAX_OVERTAKING_SHARE)
+    def compute_overtaking_wait_s(self, threshold_s: float, slots: ActiveSlots) -> float:
+        """Return the wait after which a small call overtakes."""
+        return max(threshold_s, self._compute_small_calls_s(slots) / MAX_OVERTAKING_SHARE)
 
     def compute_bound_s(
         self, settings: PolicySettings, slots: ActiveSlots, prompt_tokens: int
@@ -130,20 +142,38 @@ class PromotionCosts:
         """Return the longest wait for a token of a program with calls up to `prompt_tokens`."""
         threshold_s = settings.promotion_threshold_s
         max_cost_s = self.compute_cost_s(self._context_tokens)
-        slot_count = (1 + OUTPUT_ALLOWANCE) * slots.get_limit() + count_slots(self._context_tokens)
-        # All of the calls ahead can need the engines that hold this prompt.
-        min_tokens = min(prompt_tokens + 1, max(self._speed_by_context))
-        speed = sum(item for tokens, item in self._speed_by_context.items() if tokens >= min_tokens)
-        all_calls_s = max(slot_count, slots.used_count) * self.slot_cost_s / speed
-        program_count = slots.get_max_programs()
-        small_calls_s = program_count * self._small_cost_s / self.total_speed
-        overtaking_wait_s = self.compute_overtaking_wait_s(threshold_s, program_count)
-        wait_s = (threshold_s + all_calls_s) / (1 - small_calls_s / overtaking_wait_s)
+        all_calls_s = self._compute_slots_per_speed(slots, prompt_tokens) * self.slot_cost_s
+        # On a fraction of an engine, one earlier call can take as long as all calls do.
+        earlier_call_s = all_calls_s if self.shard_count > 1 else 0.0
+        small_calls_s = self._compute_small_calls_s(slots)
+        overtaking_wait_s = self.compute_overtaking_wait_s(threshold_s, slots)
+        wait_s = max(threshold_s, earlier_call_s) + all_calls_s
+        wait_s /= 1 - small_calls_s / overtaking_wait_s
         if prompt_tokens <= SMALL_CALL_TOKENS:
-            wait_s = min(wait_s, overtaking_wait_s + small_calls_s)
+            wait_s = min(wait_s, overtaking_wait_s + earlier_call_s + small_calls_s)
         paced_s = max(compute_overdue_wait_s(settings) - threshold_s, TRANSFER_TIMEOUT_S)
-        engine_s = (max_cost_s + self._compute_residual_s()) / self._min_speed
+        engine_s = (self.shard_count * max_cost_s + self._compute_residual_s()) / self._min_speed
         return wait_s + MIN_ATTEMPT_S + 2 * DISPATCH_WINDOW_S + paced_s + engine_s
+
+    def _compute_slots_per_speed(self, slots: ActiveSlots, prompt_tokens: int) -> float:
+        """Return the most slots in use, over the speed of the engines that hold the prompt.
+
+        All of the calls ahead can need those engines. A fraction follows its shard's slots, so the
+        worst case is that all shards of an engine are full, and have equal fractions.
+        """
+        slot_count = (1 + OUTPUT_ALLOWANCE) * slots.get_engine_limit() * self._equal_engine_count
+        slot_count += count_slots(self._context_tokens) + (self.shard_count > 1)
+        min_tokens = min(prompt_tokens + 1, max(self._speeds))
+        speeds = (item for tokens, item in self._speeds.items() if tokens >= min_tokens)
+        speed, equal_speed = map(sum, zip(*speeds, strict=True))
+        return float(max(slot_count / equal_speed, slots.used_count / speed))
+
+    def _compute_small_calls_s(self, slots: ActiveSlots) -> float:
+        """Return the time of one small call of every program."""
+        count_per_speed = slots.get_max_programs() / self.total_speed
+        if self.shard_count > 1:
+            count_per_speed = self._compute_slots_per_speed(slots, 0)
+        return count_per_speed * self._small_cost_s
 
     def _compute_residual_s(self) -> float:
         """Return the longest time of one quantum of a full batch, and of two steps in progress."""
@@ -198,7 +228,7 @@ class PromotionQueue:
     def select_call(self, now: float) -> tuple[OpenCall, float]:
         """Return the next call, which the caller removes, and the engine time to reserve for it."""
         slots, costs, threshold_s = self._slots, self.costs, self._threshold_s
-        wait_s = costs.compute_overtaking_wait_s(threshold_s, slots.get_max_programs())
+        wait_s = costs.compute_overtaking_wait_s(threshold_s, slots)
         small_call = self._small_calls.peek_current(_get_program_wait_start, now - wait_s)
         call = (
             small_call
@@ -208,7 +238,8 @@ class PromotionQueue:
         assert call is not None
         context_tokens = call.prompt_tokens + call.record.output_tokens
         cost_s = costs.compute_cost_s(context_tokens)
-        if small_call is not None or call.record.output_tokens < LONG_OUTPUT_TOKENS:
+        is_resumed = small_call is None and call.record.output_tokens >= LONG_OUTPUT_TOKENS
+        if not is_resumed or costs.shard_count > 1:  # Other shards can take the unused slots.
             return call, cost_s
         # The bound allows time for all slots, so the calls can share that of the unused ones.
         spare_ratio = max(slots.get_limit() / self._peak_slot_count, 1)

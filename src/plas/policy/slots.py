@@ -1,10 +1,12 @@
 """The hard limit on programs with an open call, from which the progress bound follows."""
 
 import math
+from collections.abc import Iterable
 
 from plas.policy.interface import Rejection
 from plas.policy.tenants import LightestRejection, Tenant
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
+from plas.protocol.engines import EngineShare
 from plas.protocol.settings import Limits
 
 SLOT_TOKENS = 36_000
@@ -38,18 +40,28 @@ class ActiveSlots:
     """
 
     def __init__(self, limits: Limits) -> None:
-        self.engine_count = 0
+        self.engine_count = 0.0
+        """A shared engine counts in part."""
         self.used_count = 0.0
         self._program_count = 0
         self._limits = limits
         self._used_by_tenant: dict[str, float] = {}
         self._lightest_rejection = LightestRejection(RETRY_AFTER_S)
 
-    def get_limit(self) -> int:
-        """`plas reload` can change the result."""
-        return self._limits.active_programs_per_engine * max(self.engine_count, 1)
+    def apply_shares(self, shares: Iterable[EngineShare]) -> None:
+        """Take the shard's fraction of each engine's slots, unless other shards still hold them."""
+        engine_limit = self.get_engine_limit()
+        parts = (min(item.fraction, 1 - item.other_slot_count / engine_limit) for item in shares)
+        self.engine_count = sum(max(part, 1 / SLOT_FRACTIONS / engine_limit) for part in parts)
 
-    def get_max_programs(self) -> int:
+    def get_engine_limit(self) -> int:
+        """`plas reload` can change the result."""
+        return self._limits.active_programs_per_engine
+
+    def get_limit(self) -> float:
+        return self.get_engine_limit() * (self.engine_count or 1)
+
+    def get_max_programs(self) -> float:
         """Return the most programs with an open call. A loss of engines can leave too many."""
         return max(self.get_limit(), self._program_count)
 

@@ -7,13 +7,14 @@ A policy narrows it to its own type.
 from collections.abc import Collection
 from typing import Protocol
 
-from plas.protocol.engines import EngineSpec, Sampling
+from plas.protocol.engines import EngineShare, EngineSpec, Sampling
 
 
 class EngineHandle(Protocol):
     spec: EngineSpec
     has_slow_link: bool
     """Whether the round trip to its host is far above that to another host."""
+    share: EngineShare
     policy_state: object
 
 

@@ -14,6 +14,7 @@ ANY_MODEL = ""
 
 class AttachedEngine(msgspec.Struct, array_like=True, gc=False):
     name: str
+    host: str
     cell: int
     """That of its host."""
     speed: float | None
@@ -26,8 +27,9 @@ class AttachedEngine(msgspec.Struct, array_like=True, gc=False):
 class PoolReport(msgspec.Struct, array_like=True, gc=False):
     engines: list[AttachedEngine] = []
     """Those that can serve now."""
-    demand: float = 0.0
-    """How many such engines the pool's queued and running calls would fill."""
+    demands: dict[int, float] = {}
+    """For each context length of `engines`: how many engines the queued and running calls that need
+    at least that length would fill. The shortest length has the key 0, and counts all calls."""
 
 
 class ShardReport(msgspec.Struct, array_like=True, gc=False):

@@ -77,8 +77,6 @@ class EngineSpec(msgspec.Struct, array_like=True, gc=False):
     """A call displaces those of lower priority. A real server cannot do that."""
     confidence: float = 1.0
     """A step takes at least this share of its predicted time. It is 0 for an unmeasured server."""
-    is_guest: bool = False
-    """The server belongs to another shard, and gets only calls that overflow this one's engines."""
     cell: int = 0
     """That of its host. The engine can serve the shards of any cell."""
 
@@ -89,7 +87,7 @@ class Command(Message):
 
 class Dispatch(Command):
     attempt_id: int
-    """Unique in the shard, across epochs."""
+    """Unique in the shard, across epochs. Two shards have the same one only by chance."""
     tenant: str
     program_id: str
     call_id: str
@@ -167,6 +165,8 @@ class ReturnCalls(Command):
     call_count: int
     context_tokens: int
     """The context limit of the faster engine."""
+    attempt_ids: list[int] | None = None
+    """The host sets this to the shard's own attempts, if the engine has those of other shards."""
 
 
 TRANSFER_TIMEOUT_S = 2.0
@@ -327,7 +327,7 @@ class EngineStatus(Report):
     excluded_tenants: tuple[str, ...] = ()
     """The tenants whose long streams get none of the remaining slots of a real server."""
     excluded_count: int = 0
-    """The part of `waiting_count` that is such streams of the engine's own shard."""
+    """The part of `waiting_count` that is such streams."""
 
 
 class EngineShare(Report):
@@ -341,6 +341,11 @@ class EngineShare(Report):
     other_call_count: int = 0
     other_tokens: int = 0
     """The attempts of the other shards, and their prompt tokens."""
+    other_slot_count: float = 0.0
+    """The sum of the other shards' `PoolClaim.slot_count`."""
+
+
+WHOLE_ENGINE = EngineShare(0)
 
 
 class ContextOffered(Report):
@@ -366,9 +371,6 @@ class EngineJoined(Message):
 class EngineDraining(Report):
     """Dispatch no more calls to this engine. The owner answers with `Drained` once it is idle."""
 
-    is_rebalancing: bool = False
-    """If true, the drain starts only once the shard has another usable engine."""
-
 
 class Poll(Command):
     """A client asked how far an attempt is. Report any new progress, and then `Polled`."""
@@ -378,10 +380,6 @@ class Poll(Command):
 
 class Polled(Report):
     attempt_id: int
-
-
-class DrainStarted(Command):
-    """The engine gets no further `Dispatch`, and still has open attempts."""
 
 
 class Drained(Command):
@@ -408,8 +406,6 @@ class Snapshot(Message):
     draining: list[int]
     attempts: list[Progress | Finished]
     """Every attempt that the host has received and the owner has not acknowledged."""
-    rebalancing: list[int] = []
-    """The part of `draining` with `EngineDraining.is_rebalancing` and no `DrainStarted` yet."""
 
 
 EngineCommand = (
@@ -425,7 +421,7 @@ EngineCommand = (
 )
 EngineReport = Progress | Finished | EngineStatus | ContextOffered | PromptCounted
 AttachmentCommand = AttachEngine | DetachEngine
-HostCommand = EngineCommand | Acknowledge | DrainStarted | Drained | Poll | CountPrompt
+HostCommand = EngineCommand | AttachmentCommand | Acknowledge | Drained | Poll | CountPrompt
 HostReport = (
     EngineReport | EngineJoined | EngineShare | EngineDraining | EngineFailed | Snapshot | Polled
 )
@@ -444,7 +440,7 @@ class Hello(Message):
 class PoolClaim(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """What a shard tells the hosts about one model."""
 
-    slots_per_engine: float = 0.0
+    slot_count: float = 0.0
     """Its slots of active programs, over its engines. It sets `EngineShare.fraction`."""
     fleet_engine_count: int = 0
     """The model's engines that can serve, as far as the shard knows."""
@@ -460,8 +456,6 @@ class CommandFrame(Message):
     echoed_sent_at: float | None
     """`sent_at` of the last frame that the owner received. The host's lease counts from it."""
     commands: list[HostCommand]
-    context_tokens: int = 0
-    """The longest context of the shard's own engines, or 0 if it has none."""
     pools: dict[str, PoolClaim] | None = None
     """By model. Only heartbeats have it."""
 

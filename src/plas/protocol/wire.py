@@ -4,14 +4,15 @@ from typing import Literal
 
 import msgspec
 
+from plas.protocol.balancing import BalancerReply, LoadReport
 from plas.protocol.base import Message
 from plas.protocol.calls import AnyReply, GetStats, GetUsage, MergeUsage, ProgramRequest
 from plas.protocol.engines import CommandFrame, Hello, ReportFrame
 from plas.protocol.moves import ResizeRequest
 from plas.protocol.slots import SlotMap
 
-PeerRole = Literal["gateway", "engine_host", "remote"]
-"""A `remote` peer is a gateway of another cell, or a command."""
+PeerRole = Literal["gateway", "engine_host", "remote", "scheduler"]
+"""A `remote` peer is a gateway of another cell, or a command. A `scheduler` sends `LoadReport`."""
 
 
 class HostSummary(msgspec.Struct, array_like=True, gc=False):
@@ -67,12 +68,10 @@ class WatchConnection(Message):
 class Announcement(Message):
     """Sent when a scheduler's shards change, and periodically or in reply to a remote `Ping`."""
 
-    shards: list[tuple[int, int, int]]
-    """Index, epoch and engine count of each shard that it serves."""
+    epochs: dict[int, int]
+    """By the index of each shard that it serves."""
     scheduler_addresses: list[str]
     """The live schedulers of its cell."""
-    draining_counts: dict[int, int] = {}
-    """By shard: engines that are draining, which the engine count excludes."""
     map_version: int = 0
     sent_at: float = 0.0
     """In wall seconds on the scheduler's monotonic clock."""
@@ -90,5 +89,5 @@ class Announcement(Message):
 
 
 ShardRequest = ProgramRequest | GetStats | GetUsage | MergeUsage | ResizeRequest
-ToScheduler = ShardRequest | Hello | ReportFrame | Ping | WatchConnection | SlotMap
-FromScheduler = AnyReply | CommandFrame | Announcement | SlotMap
+ToScheduler = ShardRequest | Hello | ReportFrame | Ping | WatchConnection | SlotMap | LoadReport
+FromScheduler = AnyReply | CommandFrame | Announcement | SlotMap | BalancerReply

@@ -44,8 +44,6 @@ logger = logging.getLogger(__name__)
 class Owner(msgspec.Struct):
     connection: rpc.Connection | None = None
     epoch: int = 0
-    engine_count: int = 0
-    draining_count: int = 0
     has_slow_link: bool = False
     has_store: bool = True
     has_gateway: bool = False
@@ -292,7 +290,7 @@ class Directory:
             connection.send(self._slot_maps.current)
         self._request_slot_map(connection, announcement.map_version)
         clock_offset_s = announcement.wall_time - time.monotonic()
-        for shard, epoch, engine_count in announcement.shards:
+        for shard, epoch in announcement.epochs.items():
             owner = self._owners[shard]
             # One scheduler can be connected under two addresses, so an equal epoch keeps the first.
             # A recovered store can repeat epochs, until a ping makes its scheduler raise them.
@@ -303,16 +301,15 @@ class Directory:
             if epoch > owner.epoch or (is_same and owner.connection is None):
                 if owner.epoch:  # The former owner's position must precede any resent request.
                     connection.send(self._build_ping(connection))
-                owner.connection, owner.epoch, owner.engine_count = connection, epoch, engine_count
+                owner.connection, owner.epoch = connection, epoch
                 owner.recovery_version = announcement.recovery_version
                 owner.commit_number = announcement.commit_numbers.get(shard, 0)
                 owner.has_store = announcement.has_store
                 owner.clock_offset_s = clock_offset_s
                 self._on_owner_change(shard)
             elif owner.connection is connection:
-                owner.engine_count, owner.clock_offset_s = engine_count, clock_offset_s
+                owner.clock_offset_s = clock_offset_s
                 owner.commit_number = announcement.commit_numbers.get(shard, 0)
-                owner.draining_count = announcement.draining_counts.get(shard, 0)
                 owner.has_slow_link = announcement.has_slow_link
                 owner.has_gateway = announcement.has_gateway
                 owner.has_store = announcement.has_store

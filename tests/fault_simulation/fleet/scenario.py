@@ -47,6 +47,7 @@ class Backup:
 
 class FleetScenario:
     deployment_type, agent_type = Deployment, Agent
+    cell_count_range = 1, 2
 
     def __init__(self, seed, policy="plas"):
         self.simulation = Simulation(seed)
@@ -56,7 +57,7 @@ class FleetScenario:
         # With an odd seed, programs expire quickly and commits are slow, so that the two overlap.
         self.has_retention_races = has_races = bool(seed % 2)
         self.simulation.disk_latency_s = 0.15 if has_races else rng.choice([0.001, 0.02])
-        cell_count, shard_count = rng.randint(1, 2), rng.randint(1, 2)
+        cell_count, shard_count = self._draw_size()
         sizes = [CellSize("sqlite", shard_count, shard_count, shard_count)] * cell_count
         self.identity = Identity(cell_count, shard_count, "sqlite", "secret", "", cell_sizes=sizes)
         time_scale = rng.choice([1.0, 1.0, 40.0])
@@ -75,11 +76,13 @@ class FleetScenario:
             # The check of deleted text searches the files of a backup.
             gateway=GatewaySettings(min_compressed_bytes=1 << 30),
         )
-        self.resizes = [
-            (rng.randint(1, 2), rng.randint(1, 2)) for _ in range(rng.randint(0, 2) + has_races)
-        ]
+        self.resizes = [self._draw_size() for _ in range(rng.randint(0, 2) + has_races)]
         """The counts of cells, and of shards per cell, that are still to come."""
         self.backups = []
+
+    def _draw_size(self):
+        """Return a count of cells, and of shards per cell."""
+        return self.rng.randint(*self.cell_count_range), self.rng.randint(1, 2)
 
     def run(self):
         """Return how often each fault was injected."""
@@ -116,7 +119,7 @@ class FleetScenario:
         if rng.random() < 0.5:
             self._run_clients(map(Agent.delete_all_programs, self.agents))
         else:
-            self.resizes.append((rng.randint(1, 2), rng.randint(1, 2)))
+            self.resizes.append(self._draw_size())
             self._start_faults(FAULT_DURATION_S / 3)
             simulation.run_for(rng.uniform(0, FAULT_DURATION_S / 3))
             self._run_clients(delete_tenant(self.deployment, name, self.agents) for name in TENANTS)

@@ -55,6 +55,13 @@ class BaselinePolicy(ABC):
         """No baseline reads the engines' own figures."""
         return
 
+    def update_share(self, engine: EngineHandle, now: float) -> None:
+        """A baseline uses a shared engine as if it were its own."""
+        return
+
+    def claim_slots(self, now: float) -> float:
+        return self._program_count
+
     def check_admission(self, tenant: str, is_retry: bool, now: float) -> Rejection | None:
         program_limit = self._limits.live_programs_per_engine * max(len(self._loads), 1)
         return PROGRAM_LIMIT_REJECTION if self._program_count >= program_limit else None

@@ -46,8 +46,8 @@ class ServerDriver:
         if self._enrolment is not None:
             self._enrolment.apply_config(config)
 
-    async def run(self, shard: int) -> None:
-        """Run until cancelled. The engine starts in `shard`."""
+    async def run(self) -> None:
+        """Run until cancelled."""
         stall_timeout_s, rejoin_delay_s = STALL_TIMEOUT_S, 0.0
         loop, fault = asyncio.get_running_loop(), None
         try:
@@ -65,7 +65,7 @@ class ServerDriver:
                 )
                 self._log_enrolment(info, enrolment.engine.spec)
                 enrolled_at = loop.time()
-                shard, fault = await enrolment.serve(shard)
+                fault = await enrolment.serve()
                 logger.warning("server %s has left the fleet: %s", self._settings.url, fault)
                 if loop.time() - enrolled_at > STABLE_ENROLMENT_S:
                     stall_timeout_s, rejoin_delay_s = STALL_TIMEOUT_S, 0.0
@@ -106,7 +106,7 @@ class ServerDriver:
             is_excluded = (
                 isinstance(fault, ProbeRejectedError) and elapsed_s < REJECTED_PROBE_TIMEOUT_S
             )
-            if is_excluded and self._host.has_other_engines(None):
+            if is_excluded and self._host.count_model_engines(info.model):
                 raise
 
     def _log_enrolment(self, info: ServerInfo, spec: EngineSpec) -> None:

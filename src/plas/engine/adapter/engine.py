@@ -11,7 +11,6 @@ from typing import Protocol
 from plas.engine.adapter.attempt import Attempt, WorkExtent
 from plas.engine.adapter.chunks import Chunk
 from plas.engine.adapter.conversation import Conversation
-from plas.engine.adapter.guest import GuestEngine
 from plas.engine.adapter.kv_events import BlockStored, KvEvent
 from plas.engine.adapter.moves import (
     is_blocked,
@@ -34,7 +33,6 @@ from plas.protocol.engines import (
     EngineCommand,
     EngineReport,
     EngineSpec,
-    Finished,
     Grant,
     Outcome,
     Progress,
@@ -92,7 +90,6 @@ class ServerEngine:
         self.limits = limits
         """A reload replaces them."""
         self.requests = OpenRequests(self.spec, info, time_scale)
-        self._guests: dict[int, GuestEngine] = {}
         self._pacer = Pacer(self.requests, self.spec.cache_tokens)
         self._server = server
         self._settings = settings
@@ -116,8 +113,7 @@ class ServerEngine:
         if isinstance(command, Dispatch):
             self._add_attempt(command, now)
         elif isinstance(command, ReturnCalls):
-            attempts = self.list_attempts(self.spec.engine)
-            for moved in select_moved_attempts(attempts, self._waiting, command):
+            for moved in select_moved_attempts(self._attempts.values(), self._waiting, command):
                 self._finish_attempt(moved, "aborted", "another engine is faster", now)
         elif (attempt := self._attempts.get(command.attempt_id)) is None:
             return
@@ -130,7 +126,7 @@ class ServerEngine:
             attempt.update_level()
         elif isinstance(command, Stream):
             attempt.is_streaming = True
-            self._add_report(attempt.build_progress(now, from_start=True))
+            self.reports.append(attempt.build_progress(now, from_start=True))
         self.advance(now)
 
     def accept_conversation(self, attempt_id: int, conversation: Conversation, now: float) -> None:
@@ -163,7 +159,7 @@ class ServerEngine:
         if had_output or not completion.has_output:
             return False
         if attempt.is_streaming:  # The first token does not wait for the host's stream interval.
-            self._add_report(attempt.build_progress(now))
+            self.reports.append(attempt.build_progress(now))
         # After a `finish_reason`, `complete_request` frees the slot without a preemption.
         if can_send := bool(self._waiting) and completion.finish_reason is None:
             self.next_event_at = now
@@ -196,7 +192,7 @@ class ServerEngine:
         self.requests.remove_request(request, finished.output_segment, now)
         if finished.prompt_tokens is not None:
             self.requests.cache.record_prompt_tokens(attempt.dispatch, finished.prompt_tokens)
-        self._add_report(finished)
+        self.reports.append(finished)
         self.advance(now)
 
     def fail_request(self, attempt_id: int, extent: WorkExtent, now: float) -> None:
@@ -244,7 +240,7 @@ class ServerEngine:
 
     def advance(self, now: float) -> None:
         self.next_event_at = math.inf
-        if self.is_suspended and all(guest.is_suspended for guest in self._guests.values()):
+        if self.is_suspended:
             return
         self.requests.update_predictions(now)
         if is_review_due := now >= self._next_review_at:
@@ -264,33 +260,21 @@ class ServerEngine:
                 and now - attempt.reported_at >= min_interval_s
                 and attempt.has_unreported_output()
             ):
-                self._add_report(attempt.build_progress(now))
+                self.reports.append(attempt.build_progress(now))
 
     def count_attempts(self) -> int:
         return len(self._attempts)
 
-    def list_attempts(self, index: int) -> list[Attempt]:
-        """Return the attempts of this engine or of a guest, whichever has `index`."""
-        return [item for item in self._attempts.values() if item.dispatch.engine == index]
-
-    def create_guest(self, index: int) -> GuestEngine:
-        guest = self._guests[index] = GuestEngine(self, index)
-        return guest
-
-    def remove_guest(self, index: int) -> None:
-        del self._guests[index]
-
     def snapshot_attempts(self, now: float) -> list[Progress]:
         self._status_reporter.forget_reports()
         self._report_status()
-        attempts = self.list_attempts(self.spec.engine)
-        return [attempt.build_progress(now, from_start=True) for attempt in attempts]
+        return [item.build_progress(now, from_start=True) for item in self._attempts.values()]
 
     def get_work(self, now: float) -> list[Work]:
-        return [attempt.build_work(now) for attempt in self.list_attempts(self.spec.engine)]
+        return [attempt.build_work(now) for attempt in self._attempts.values()]
 
     def suspend(self, now: float) -> None:
-        """Send only guests' requests. Open ones cannot be paused, and their grants cover them."""
+        """Send no requests. Open ones cannot be paused, and their grants cover them."""
         self.is_suspended = True
         self.advance(now)
 
@@ -301,12 +285,6 @@ class ServerEngine:
     def set_suspended_attempts(self, attempt_ids: set[int], now: float) -> None:
         self._suspended_ids = attempt_ids
         self.advance(now)
-
-    def _add_report(self, report: Progress | Finished) -> None:
-        if (guest := self._guests.get(report.engine)) is None:
-            self.reports.append(report)
-        else:
-            guest.add_report(report)
 
     def _add_attempt(self, dispatch: Dispatch, now: float) -> None:
         limit_tokens = dispatch.sampling.get_context_limit(self.limits.context_tokens)
@@ -320,15 +298,14 @@ class ServerEngine:
         self._waiting[attempt.dispatch.attempt_id] = attempt
         attempt.prepare_request()
         if attempt.needs_grant():
-            self._add_report(attempt.build_progress(now))
+            self.reports.append(attempt.build_progress(now))
 
     def _send_requests(self, now: float) -> None:
         requests, is_holding = self.requests, False
         for attempt in sorted(self._waiting.values(), key=_get_rank):
             if attempt.conversation is None or attempt.needs_grant():
                 continue
-            owner = self._guests.get(attempt.dispatch.engine, self)
-            is_suspended = owner.is_suspended or attempt.dispatch.attempt_id in self._suspended_ids
+            is_suspended = attempt.dispatch.attempt_id in self._suspended_ids
             if is_suspended or is_excluded_by_reserve(attempt, requests):
                 continue
             if not (requests.has_free_slot() or self._preempt_request(attempt, now)):
@@ -429,7 +406,7 @@ class ServerEngine:
         self._waiting.pop(attempt.dispatch.attempt_id, None)
         finished = attempt.build_finished(outcome, reason, now)
         finished.error_status = status
-        self._add_report(finished)
+        self.reports.append(finished)
 
     def _report_status(self, *, is_due: bool = False) -> None:
         """Report a change that placement needs at once. Others wait for a frame or a review."""
@@ -441,5 +418,3 @@ class ServerEngine:
         if status is not None:
             self.spec = status.spec or self.spec
             self.reports.append(status)
-        for guest in self._guests.values():
-            guest.report_status(self._waiting.values(), self._status_reporter.blocked_s)

@@ -90,10 +90,10 @@ class Enrolment:
         if config.auth.api_keys:
             self._expects_isolation.set()
 
-    async def serve(self, shard: int) -> tuple[int, ServerError]:
-        """Join `shard` and serve until a fault. Return the engine's last shard and the fault."""
+    async def serve(self) -> ServerError:
+        """Join the host and serve until a fault, which is returned."""
         async with self._task_group:
-            self._host.add_engine(self.engine, shard)
+            self._host.add_engine(self.engine)
             subscription = self._task_group.create_task(self._subscribe_to_events())
             polling = self._task_group.create_task(self._follow_load())
             salt_test = self._task_group.create_task(self._test_cache_salt())
@@ -102,7 +102,8 @@ class Enrolment:
                 task.cancel()
             reason = f"the server failed: {fault}"
             self.engine.abandon_attempts(reason, self._host.clock.get_time())
-            return self._host.remove_engine(self.engine, reason), fault
+            self._host.remove_engine(self.engine, reason)
+            return fault
 
     def load_conversation(self, dispatch: Dispatch) -> None:
         self._start_operation(dispatch, self._load_conversation(dispatch))
@@ -111,14 +112,10 @@ class Enrolment:
         self._start_operation(dispatch, self._send_request(dispatch, request))
 
     def count_prompt(self, command: CountPrompt) -> None:
-        shard = self._host.get_engine_shard(command.engine)
-
         async def report_count() -> None:
             is_isolated = self._expects_isolation.is_set()
             salt = self._compute_salt(command.tenant) if is_isolated else None
-            report = await self._token_counter.answer_command(command, salt)
-            if self._host.get_engine_shard(command.engine) == shard:  # Query IDs are per shard.
-                self._host.update_engine(self.engine, lambda _: self.engine.reports.append(report))
+            self._host.report_count(await self._token_counter.answer_command(command, salt))
 
         self._count_tasks.add(task := self._task_group.create_task(report_count()))
         task.add_done_callback(self._count_tasks.discard)

@@ -43,6 +43,7 @@ def select_moved_attempts(
         attempt
         for attempt in attempts
         if attempt.dispatch.prompt_tokens < command.context_tokens
+        and (command.attempt_ids is None or attempt.dispatch.attempt_id in command.attempt_ids)
         and attempt.dispatch.attempt <= MAX_MOVED_ATTEMPT
         and _can_move(attempt)
     ]

@@ -1,7 +1,7 @@
 """Decides when a server's load and measurements are reported to its shard."""
 
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 
 import msgspec
 
@@ -12,15 +12,6 @@ from plas.policy.batching import PROMOTED_LEVEL
 from plas.protocol.engines import EngineSpec, EngineStatus
 
 UNSHARED_RATIO_TOLERANCE = 0.1
-
-
-def fill_exclusions(
-    status: EngineStatus, requests: OpenRequests, waiting: Iterable[Attempt]
-) -> None:
-    if tenants := list_excluded_tenants(requests):
-        own_attempts = (item for item in waiting if item.dispatch.engine == status.engine)
-        status.excluded_tenants = tuple(sorted(tenants))
-        status.excluded_count = count_excluded_attempts(own_attempts, tenants)
 
 
 class StatusReporter:
@@ -42,7 +33,9 @@ class StatusReporter:
         status = EngineStatus(spec.engine, 0, len(requests.by_attempt), len(waiting))
         status.promoted_count = sum(item.scheduling.level == PROMOTED_LEVEL for item in waiting)
         status.blocked_s = self.blocked_s
-        fill_exclusions(status, requests, waiting)
+        if tenants := list_excluded_tenants(requests):
+            status.excluded_tenants = tuple(sorted(tenants))
+            status.excluded_count = count_excluded_attempts(waiting, tenants)
         requests.cache.fill_status(status)
         calibration = requests.calibration
         confidence = calibration.get_confidence()

@@ -4,25 +4,27 @@ import heapq
 import math
 from collections.abc import Callable, Iterable
 
-from plas.engine.host.moved_engine import MovedEngine
 from plas.engine.interface import Engine, PromptCounter
 from plas.protocol.engines import (
     Abort,
     Acknowledge,
+    AttachmentCommand,
     CommandFrame,
     CountPrompt,
     Dispatch,
     Drained,
-    DrainStarted,
     EngineDraining,
     EngineFailed,
     EngineJoined,
+    EngineShare,
     Finished,
     Hello,
     HostCommand,
     HostReport,
+    Outcome,
     Poll,
     Polled,
+    PoolClaim,
     Progress,
     ReportFrame,
     Snapshot,
@@ -32,8 +34,8 @@ from plas.protocol.settings import DISCONNECTED_HOST_LEASE_S, HOST_LEASE_S
 
 # In wall seconds: how stale the owner's count of a call's output tokens can be.
 PROGRESS_INTERVAL_S = 5.0
-LEASE_SKEW_S = 1.5
-"""Wall seconds by which one outage can end, or restore, the leases of two shards apart."""
+MAX_LEASELESS_TICKS = 16
+"""Counted in heartbeats, so that a pause of the host does not look like a failure of the shard."""
 
 
 class EngineGroup:
@@ -53,21 +55,21 @@ class EngineGroup:
         incarnation: int,
         time_scale: float,
         send: Callable[[Hello | ReportFrame], None],
+        cell: int = 0,
     ) -> None:
+        self.cell = cell
         self.shard = shard
         self.engines: dict[int, Engine] = {}
         self.draining: set[int] = set()
-        self.confirmed_drains: set[int] = set()
-        """The part of `draining` for which the owner has sent `DrainStarted`."""
-        self._unconditional_drains: set[int] = set()
-        """The part of `draining` that leaves even if the shard has no other engine."""
-        self.moved_engines: dict[int, MovedEngine] = {}
-        """By index, the engines that also have attempts of another shard."""
-        self.drained: list[Engine] = []
-        """Engines that have left the shard. The driver empties this list."""
         self.dispatches: dict[int, Dispatch] = {}
         """Every attempt that the owner has not acknowledged."""
+        self.attachment_commands: list[AttachmentCommand] = []
+        """They concern other groups too. The driver empties this list."""
+        self.query_ids: set[int] = set()
+        """Of each `CountPrompt` without an answer. The driver removes them."""
         self.generation = 0
+        self.is_available = False
+        """Whether the shard has given a lease, and has not failed since."""
         self.is_attached = False
         self.is_suspended = True
         self._host = host
@@ -78,10 +80,13 @@ class EngineGroup:
         self._streaming_engines: dict[int, int] = {}
         """The engine index of each streaming attempt in `dispatches`, by attempt ID."""
         self._reports: list[HostReport] = []
+        self._claims: dict[str, PoolClaim] = {}
+        self._shares: dict[int, EngineShare] = {}
+        self._leaseless_tick_count = 0
         self._sent_count = 0
         self._received_count = 0
         self._last_received_at = -math.inf
-        self._lease_started_at = self.lease_expires_at = -math.inf
+        self.lease_expires_at = -math.inf
         self._progress_reported_at = -math.inf
         self._events: list[tuple[float, int]] = []
         self._scheduled_at: dict[int, float] = {}
@@ -95,10 +100,18 @@ class EngineGroup:
         """Return the wall seconds since the lease ended, or 0 while the engines work."""
         return max(0.0, now - self.lease_expires_at) / self._time_scale
 
-    def has_stable_lease(self, now: float) -> bool:
-        """Return whether the lease covers `LEASE_SKEW_S` before and after `now`."""
-        skew_s = LEASE_SKEW_S * self._time_scale
-        return self._lease_started_at + skew_s <= now <= self.lease_expires_at - skew_s
+    def has_failed(self) -> bool:
+        """Return whether the shard has given no lease for longer than a takeover takes."""
+        return self._leaseless_tick_count >= MAX_LEASELESS_TICKS
+
+    def get_claim(self, model: str) -> PoolClaim:
+        """A shard that has failed claims nothing."""
+        return self._claims.get(model, PoolClaim()) if self.is_available else PoolClaim()
+
+    def stop_heartbeats(self, now: float) -> None:
+        """The host calls no `tick` until it needs the shard again."""
+        self.handle_owner_change(False, now)
+        self.is_available, self._leaseless_tick_count = False, 0
 
     def add_engine(self, engine: Engine, now: float) -> None:
         """Add an engine that is not suspended."""
@@ -109,33 +122,33 @@ class EngineGroup:
             engine.suspend(now)
         self.collect_reports(engine)
 
-    def replace_engine(self, previous: Engine, engine: Engine) -> None:
-        """Let `engine` continue the attempts of `previous`, whose index and suspension it has."""
-        if previous in self.drained:
-            self.drained[self.drained.index(previous)] = engine
-        else:
+    def replace_engine(self, engine: Engine) -> None:
+        """Let `engine` continue the attempts and the suspension of the one with its index."""
+        if engine.spec.engine in self.engines:
             self.engines[engine.spec.engine] = engine
-        self.collect_reports(engine)
+            self.collect_reports(engine)
+
+    def set_share(self, share: EngineShare) -> None:
+        if share != self._shares.get(share.engine):
+            self._shares[share.engine] = share
+            self._reports.append(share)
+
+    def add_report(self, report: HostReport) -> None:
+        self._reports.append(report)
 
     def list_running_ids(self, index: int) -> set[int]:
         """Return the IDs of the engine's unfinished attempts."""
         attempt_ids = self.dispatches.keys() - self.results.keys()
         return {item for item in attempt_ids if self.dispatches[item].engine == index}
 
-    def list_movable_engines(self) -> list[int]:
-        indexes = self.engines.keys() - self.draining
-        return [index for index in indexes if not self.engines[index].spec.is_guest]
-
-    def drain_engine(self, index: int, is_rebalancing: bool = False) -> None:
-        """Move the engine to `drained` once the owner has settled its attempts."""
+    def drain_engine(self, index: int) -> None:
+        """Remove the engine once the owner has settled its attempts."""
         self.draining.add(index)
-        if not is_rebalancing:
-            self._unconditional_drains.add(index)
-        self._reports.append(EngineDraining(index, is_rebalancing))
+        self._reports.append(EngineDraining(index))
 
     def cancel_drain(self, index: int, now: float) -> None:
         """Offer the engine again in a new generation, which fences a delayed `Drained`."""
-        self._forget_drain(index)
+        self.draining.discard(index)
         self.handle_owner_change(True, now)
 
     def abort_attempts(self, index: int, now: float) -> None:
@@ -145,7 +158,7 @@ class EngineGroup:
                 self._handle_command(Abort(index, attempt_id), now)
 
     def release_engines(self, now: float) -> None:
-        """Move the engines to `drained` without an owner, because the shard has been removed."""
+        """Remove the engines without an owner, because the shard has been removed."""
         for index in list(self.engines):
             self.draining.add(index)
             self.abort_attempts(index, now)
@@ -154,22 +167,20 @@ class EngineGroup:
         for result in list(self.results.values()):
             self._handle_command(Acknowledge(result.engine, result.attempt_id), now)
 
-    def discard_engine(self, engine: Engine, reason: str) -> None:
-        """Remove `engine` from `drained`, or else fail it."""
-        if engine in self.drained:
-            self.drained.remove(engine)
-        else:
-            self.fail_engine(engine.spec.engine, reason)
-
     def fail_engine(self, index: int, reason: str) -> None:
         """Remove an engine that has stopped. Its unfinished attempts are lost."""
-        # This report goes first, or the owner would retry the attempts on the same engine.
-        self._reports.append(EngineFailed(index))
+        self.report_failure(index)
         self.collect_reports(self.engines[index])
+        self.remove_failed_engine(index, reason)
+
+    def report_failure(self, index: int) -> None:
+        """This precedes the engine's last reports, or the owner would retry the calls on it."""
+        self._reports.append(EngineFailed(index))
+
+    def remove_failed_engine(self, index: int, reason: str) -> None:
         self._remove_engine(index)
-        for attempt_id, dispatch in self.dispatches.items():
-            if dispatch.engine == index and attempt_id not in self.results:
-                self._end_without_engine(dispatch, reason, was_started=True)
+        for attempt_id in sorted(self.list_running_ids(index)):
+            self._end_without_engine(self.dispatches[attempt_id], "lost", reason)
 
     def handle_owner_change(self, is_connected: bool, now: float) -> None:
         self.advance(now)
@@ -196,6 +207,8 @@ class EngineGroup:
             return
         self._received_count += 1
         self._last_received_at = now
+        if frame.pools is not None:
+            self._claims = frame.pools
         for command in frame.commands:
             self._handle_command(command, now)
         if frame.echoed_sent_at is not None:
@@ -228,9 +241,6 @@ class EngineGroup:
     def collect_reports(self, engine: Engine) -> None:
         """Take the reports of an engine that has changed. A real engine changes by itself."""
         index = engine.spec.engine
-        if (moved := self.moved_engines.get(index)) is not None and engine is moved.engine:
-            moved.route_reports()
-            return
         if engine.reports:
             for report in engine.reports:
                 if type(report) is Finished:
@@ -250,6 +260,8 @@ class EngineGroup:
     def tick(self, now: float) -> None:
         """Send a heartbeat, or ask for a generation."""
         self.advance(now)
+        self._leaseless_tick_count = self._leaseless_tick_count + 1 if self.is_suspended else 0
+        self.is_available = not self.is_suspended or (self.is_available and not self.has_failed())
         if now - self._last_received_at > HOST_LEASE_S * self._time_scale:
             self.is_attached = False
         if not self.is_attached:
@@ -276,11 +288,6 @@ class EngineGroup:
             engine.report_progress(now, min_interval_s, streaming_only)
             self.collect_reports(engine)
 
-    def _is_id_in_use(self, dispatch: Dispatch) -> bool:
-        """Return whether the engine has an attempt of another shard with the ID of `dispatch`."""
-        moved = self.moved_engines.get(dispatch.engine)
-        return moved is not None and moved.find_view(dispatch.attempt_id) is not None
-
     def _send_hello(self) -> None:
         self._send(Hello(self.shard, self._host, self._incarnation, self.generation))
 
@@ -301,12 +308,11 @@ class EngineGroup:
             self.collect_reports(engine)
         attempts += self.results.values()
         specs = [engine.spec for engine in self.engines.values()]
-        rebalancing = sorted(self.draining - self._unconditional_drains - self.confirmed_drains)
-        self._reports.insert(0, Snapshot(specs, sorted(self.draining), attempts, rebalancing))
+        self._reports[:0] = Snapshot(specs, sorted(self.draining), attempts), *self._shares.values()
         self._send_reports(now)
 
     def _resume_engines(self, now: float) -> None:
-        self.is_suspended, self._lease_started_at = False, now
+        self.is_suspended = False
         for engine in self.engines.values():
             engine.resume(now)
             self.collect_reports(engine)
@@ -321,19 +327,13 @@ class EngineGroup:
         if isinstance(command, Drained):
             if engine is not None and command.engine in self.draining:
                 self._remove_engine(command.engine)
-                if self.is_suspended:
-                    engine.resume(now)
-                self.drained.append(engine)
             return
         if isinstance(command, Dispatch):
             self.dispatches[command.attempt_id] = command
             if command.is_streaming:
                 self._streaming_engines[command.attempt_id] = command.engine
             if engine is None:
-                self._end_without_engine(command, "the engine has left", was_started=False)
-            elif self.moved_engines and self._is_id_in_use(command):
-                self._end_without_engine(command, "the attempt ID is in use", was_started=False)
-                return
+                self._end_without_engine(command, "aborted", "the engine has left")
         elif isinstance(command, Stream) and command.attempt_id in self.dispatches:
             self._streaming_engines[command.attempt_id] = command.engine
         if engine is None:
@@ -342,10 +342,11 @@ class EngineGroup:
             engine.report_progress(now, 0.0, streaming_only=False)
             self.collect_reports(engine)
             self._reports.append(Polled(command.engine, command.attempt_id))
-        elif isinstance(command, DrainStarted):
-            self.confirmed_drains |= self.draining & {command.engine}
+        elif isinstance(command, AttachmentCommand):
+            self.attachment_commands.append(command)
         elif isinstance(command, CountPrompt):
             if isinstance(engine, PromptCounter):
+                self.query_ids.add(command.query_id)
                 engine.count_prompt(command)
         else:
             engine.handle_command(command, now)
@@ -354,27 +355,27 @@ class EngineGroup:
     def _remove_engine(self, index: int) -> None:
         del self.engines[index]
         self._scheduled_at.pop(index, None)
-        self._forget_drain(index)
-
-    def _forget_drain(self, index: int) -> None:
+        self._shares.pop(index, None)
         self.draining.discard(index)
-        self.confirmed_drains.discard(index)
-        self._unconditional_drains.discard(index)
 
-    def _end_without_engine(self, dispatch: Dispatch, reason: str, was_started: bool) -> None:
-        result = self.results[dispatch.attempt_id] = Finished(
-            engine=dispatch.engine,
-            attempt_id=dispatch.attempt_id,
-            service_us=0,
-            prefill_tokens=0,
-            decode_tokens=0,
-            outcome="lost" if was_started else "aborted",
-            text="",
-            output_segment=b"",
-            finish_reason=reason,
-            cached_tokens=0,
-            engine_s=0.0,
-            queue_s=0.0,
-            max_wait_s=dispatch.waited_s,
-        )
+    def _end_without_engine(self, dispatch: Dispatch, outcome: Outcome, reason: str) -> None:
+        result = self.results[dispatch.attempt_id] = build_empty_result(dispatch, outcome, reason)
         self._reports.append(result)
+
+
+def build_empty_result(dispatch: Dispatch, outcome: Outcome, reason: str) -> Finished:
+    return Finished(
+        engine=dispatch.engine,
+        attempt_id=dispatch.attempt_id,
+        service_us=0,
+        prefill_tokens=0,
+        decode_tokens=0,
+        outcome=outcome,
+        text="",
+        output_segment=b"",
+        finish_reason=reason,
+        cached_tokens=0,
+        engine_s=0.0,
+        queue_s=0.0,
+        max_wait_s=dispatch.waited_s,
+    )

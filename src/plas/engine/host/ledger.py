@@ -50,8 +50,8 @@ class Ledger:
         except OSError as error:
             raise ConfigError(f"cannot open the ledger {path}: {error}") from error
         self.engine_names: dict[int, str] = {}
-        self._recorded_service_us: dict[int, dict[int, int]] = {}
-        """By shard and attempt ID."""
+        self._recorded_service_us: dict[EngineGroup, dict[int, int]] = {}
+        """By group and attempt ID."""
 
     def close(self) -> None:
         self._file.close()
@@ -60,7 +60,7 @@ class Ledger:
         self, group: EngineGroup, reports: Iterable[HostReport | Work], now: float
     ) -> None:
         """Call this before `reports` are sent."""
-        recorded_service_us = self._recorded_service_us.setdefault(group.shard, {})
+        recorded_service_us = self._recorded_service_us.setdefault(group, {})
         # After a pause of this process, the engines catch up only to the end of their lease.
         time_unix_s = time.time() - group.measure_suspension_s(now)
         lag_s = self._clock.get_time() - now
@@ -99,6 +99,6 @@ class Ledger:
             work += engine.get_work(now)
             group.collect_reports(engine)
         self.record_reports(group, [*work, *group.results.values()], now)
-        recorded_service_us = self._recorded_service_us[group.shard]
+        recorded_service_us = self._recorded_service_us[group]
         for attempt_id in recorded_service_us.keys() - group.dispatches.keys():
             del recorded_service_us[attempt_id]

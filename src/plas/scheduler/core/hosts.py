@@ -9,6 +9,7 @@ from plas.protocol.engines import (
     Dispatch,
     Hello,
     HostCommand,
+    PoolClaim,
     ReportFrame,
 )
 from plas.protocol.settings import DISCONNECTED_HOST_TIMEOUT_S, HEARTBEAT_INTERVAL_S, HOST_TIMEOUT_S
@@ -17,8 +18,6 @@ from plas.scheduler.core.state import Attempt, EngineHandle
 
 # Generations and attempt IDs hold the epoch above this many bits, so they rise across takeovers.
 EPOCH_SHIFT = 40
-# Separates the attempt IDs of shards, because an engine that has moved runs those of several.
-SHARD_SHIFT = 30
 RESPONSIVE_HEARTBEAT_AGE_S = 1.0
 MAX_FRAME_PROMPT_BYTES = 16 << 20
 
@@ -44,14 +43,17 @@ class HostLink(msgspec.Struct, eq=False):
 
 
 class HostLinks:
-    def __init__(self, shard: int, epoch: int, commits: CommitQueue) -> None:
+    def __init__(self, shard: int, epoch: int, commits: CommitQueue, random_value: int = 0) -> None:
+        """`random_value` separates the IDs of the shards that share an engine."""
         self.by_incarnation: dict[int, HostLink] = {}
         self.renews_leases = True
         """The driver clears this while the shard can have a successor, which retries the calls."""
+        self.claims: dict[str, PoolClaim] = {}
+        """The `CommandFrame.pools` of the next heartbeats."""
         self._by_generation: dict[int, HostLink] = {}
         self.shard = shard
         self._last_generation = epoch << EPOCH_SHIFT
-        self._last_attempt_id = (epoch << EPOCH_SHIFT) + (shard << SHARD_SHIFT)
+        self._last_attempt_id = (epoch << EPOCH_SHIFT) + random_value % (1 << EPOCH_SHIFT - 1)
         self._commits = commits
 
     def get_or_create(self, host: str, incarnation: int) -> HostLink:
@@ -139,7 +141,7 @@ class HostLinks:
         links = list(self.by_incarnation.values())
         for link in links:
             if link.received_count:
-                self._send_frame(link, [])
+                self._send_frame(link, [], claims=self.claims)
         hears_any_host = any(map(is_responsive, links))
         lost_links = []
         for link in links:
@@ -167,12 +169,22 @@ class HostLinks:
         self._send_frame(link, [])
 
     def _send_frame(
-        self, link: HostLink, commands: list[HostCommand], commit_number: int = 0
+        self,
+        link: HostLink,
+        commands: list[HostCommand],
+        commit_number: int = 0,
+        claims: dict[str, PoolClaim] | None = None,
     ) -> None:
         if link.peer is not None:
             echo = link.last_sent_at if link.is_reconciled and self.renews_leases else None
             frame = CommandFrame(
-                self.shard, link.incarnation, link.generation, link.sent_count, echo, commands
+                self.shard,
+                link.incarnation,
+                link.generation,
+                link.sent_count,
+                echo,
+                commands,
+                claims,
             )
             link.sent_count += 1
             self._commits.add_frame(link.peer, frame, commit_number)

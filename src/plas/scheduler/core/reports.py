@@ -8,10 +8,10 @@ from plas.protocol.engines import (
     Acknowledge,
     ContextOffered,
     Drained,
-    DrainStarted,
     EngineDraining,
     EngineFailed,
     EngineJoined,
+    EngineShare,
     EngineSpec,
     EngineStatus,
     Finished,
@@ -32,6 +32,7 @@ from plas.scheduler.core.usage import UsageTotals, compute_charge_us
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.pools.pool import ModelPool
 from plas.scheduler.pools.registry import ModelPools
+from plas.scheduler.pools.sharing import EngineSharing
 
 
 class ReportHandler:
@@ -43,14 +44,15 @@ class ReportHandler:
         waiters: Waiters,
         usage: UsageTotals,
         token_counts: TokenCounts,
+        sharing: EngineSharing,
     ) -> None:
         self._hosts = hosts
-        self._rebalanced_engines: list[tuple[HostLink, EngineHandle]] = []
         self._pools = pools
         self._lifecycle = lifecycle
         self._waiters = waiters
         self._usage = usage
         self._token_counts = token_counts
+        self._sharing = sharing
 
     def handle_reports(self, link: HostLink, reports: Iterable[HostReport], now: float) -> None:
         for report in reports:
@@ -83,11 +85,9 @@ class ReportHandler:
         elif isinstance(report, EngineJoined):
             self._add_engine(link, report.spec, now)
         elif isinstance(report, EngineDraining):
-            if not report.is_rebalancing:
-                self._drain_engine(link, report.engine, now)
-            elif report.engine in link.engines:
-                self._rebalanced_engines.append((link, link.engines[report.engine]))
-                self.drain_rebalanced_engines(now)
+            self._drain_engine(link, report.engine, now)
+        elif isinstance(report, EngineShare):
+            self._apply_share(link.engines.get(report.engine), report, now)
         elif isinstance(report, EngineFailed) and report.engine in link.engines:
             self._stop_using(link.engines.pop(report.engine), now)
 
@@ -173,10 +173,7 @@ class ReportHandler:
             if engine is None or (engine.is_draining and spec.engine not in snapshot.draining):
                 self._add_engine(link, spec, now)
         for index in snapshot.draining:
-            if index in snapshot.rebalancing:
-                self._rebalanced_engines.append((link, link.engines[index]))
-            else:
-                self._stop_using(link.engines[index], now)
+            self._stop_using(link.engines[index], now)
         self._usage.expire_unreported_attempts(link.incarnation, received_ids)
         undelivered = []
         for attempt_id, attempt in link.attempts.items():
@@ -191,8 +188,7 @@ class ReportHandler:
                 attempt.call.record.attempt_count -= 1
             self._lifecycle.end_attempt(attempt, 0, None, now)
         for index in snapshot.draining:
-            if index in link.engines and link.engines[index].is_draining:
-                self._drain_engine(link, index, now)
+            self._drain_engine(link, index, now)
 
     def _adopt(self, link: HostLink, attempt: Attempt, now: float) -> None:
         record, call, pool = attempt.record, attempt.call, self._get_pool(attempt)
@@ -213,14 +209,19 @@ class ReportHandler:
         if engine is None or engine.is_draining:
             engine = link.engines[spec.engine] = EngineHandle(spec, link.incarnation)
             self._pools.add_engine(engine, now)
+            self._sharing.handle_new_engine(engine)
+
+    def _apply_share(self, engine: EngineHandle | None, share: EngineShare, now: float) -> None:
+        if engine is not None:
+            engine.share = share
+            if engine.is_enrolled and not engine.is_draining:
+                self._pools.by_model[engine.spec.model].policy.update_share(engine, now)
 
     def _drain_engine(self, link: HostLink, index: int, now: float) -> None:
         engine = link.engines.get(index)
         if engine is not None:
             self._stop_using(engine, now)
             self._release_if_drained(link, engine)
-            if index in link.engines:
-                self._hosts.add_command(link, DrainStarted(index))
 
     def _stop_using(self, engine: EngineHandle, now: float) -> None:
         if not engine.is_draining:
@@ -236,16 +237,6 @@ class ReportHandler:
         if not any(attempt.record.engine == index for attempt in link.attempts.values()):
             del link.engines[index]
             self._hosts.add_command(link, Drained(index))
-
-    def drain_rebalanced_engines(self, now: float) -> None:
-        """Keep a pool's last engine, which hosts that act at the same time could both move."""
-        pending, self._rebalanced_engines = self._rebalanced_engines, []
-        for link, engine in reversed(pending):
-            pool = self._pools.by_model.get(engine.spec.model)
-            if pool is not None and len(pool.engines.usable) == 1:
-                self._rebalanced_engines.insert(0, (link, engine))
-            elif link.engines.get(engine.spec.engine) is engine:
-                self._drain_engine(link, engine.spec.engine, now)
 
     def release_drained_engines(self) -> None:
         """Cover attempts that closed without a report, as when their program was deleted."""

@@ -37,7 +37,7 @@ from plas.scheduler.core.admission import Admission
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.call_index import CallIndex
 from plas.scheduler.core.commits import CommitQueue, Ready, Transaction
-from plas.scheduler.core.hosts import EPOCH_SHIFT, HostLinks
+from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.late_changes import LateChanges
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.loader import ProgramLoader
@@ -60,6 +60,7 @@ from plas.scheduler.log.retention_clock import RetentionClock
 from plas.scheduler.log.writer import LogWriter
 from plas.scheduler.pools.pool import PoolContext, sum_counters
 from plas.scheduler.pools.registry import ModelPools
+from plas.scheduler.pools.sharing import EngineSharing
 from plas.scheduler.resize.demand_transfer import DemandTransfer
 from plas.scheduler.resize.exports import Exporter
 from plas.scheduler.resize.imports import Importer
@@ -95,7 +96,7 @@ class Shard:
         usage_origin: int = 0,
         guard: SlotGuard | None = None,
     ) -> None:
-        """`usage_origin` must be unique in the fleet. It is ignored if the log already has one."""
+        """`usage_origin` must be random. A log that already has an origin keeps its own."""
         self.index = index
         self.epoch = acquisition.epoch if acquisition else 1
         self.commit_number = acquisition.commit_number if acquisition else 0
@@ -105,7 +106,7 @@ class Shard:
         self._ticked_at = now
         self._guard = guard
         self._commits = commits = CommitQueue(self.commit_number)
-        self.hosts = HostLinks(index, self.epoch, commits)
+        self.hosts = HostLinks(index, self.epoch, commits, usage_origin)
         replay = Replay(acquisition.records if acquisition else ())
         record = replay.shard or ShardRecord(usage_origin - 1, "")
         self.lost_hosts: tuple[LostHost, ...] = record.lost_hosts
@@ -191,10 +192,13 @@ class Shard:
     def _create_handlers(self) -> None:
         commits, hosts, pools, guard = self._commits, self.hosts, self.pools, self._guard
         programs, lifecycle, waiters = self.programs, self.lifecycle, self.waiters
+        self.sharing = EngineSharing(hosts, pools, self.limits)
         self._counts = TokenCounts(
-            commits, hosts, pools, self.epoch << EPOCH_SHIFT, self._time_scale
+            commits, hosts, pools, hosts.allocate_attempt_id(), self._time_scale
         )
-        self._reports = ReportHandler(hosts, pools, lifecycle, waiters, self._usage, self._counts)
+        self._reports = ReportHandler(
+            hosts, pools, lifecycle, waiters, self._usage, self._counts, self.sharing
+        )
         admission = Admission(
             limits=self.limits,
             pools=pools,
@@ -370,9 +374,9 @@ class Shard:
         elapsed_wall_s = (now - self._ticked_at) / self._time_scale
         self._ticked_at = now
         self._retention.advance_clock(elapsed_wall_s, is_reachable)
+        self.sharing.update_claims(now)
         self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)
         self.pools.tick(now)
-        self._reports.drain_rebalanced_engines(now)
         self._reports.release_drained_engines()
         self.waiters.tick(now)
         self._counts.tick(now)
@@ -469,11 +473,6 @@ class Shard:
             program.result_waiters = None
             for member in program.members.values():
                 member.deferred_calls = member.policy_state = None
-
-    def count_engines(self, is_draining: bool) -> int:
-        links = self.hosts.by_incarnation.values()
-        engines = (engine for link in links for engine in link.engines.values())
-        return sum(engine.is_enrolled and engine.is_draining == is_draining for engine in engines)
 
     def _release_messages(self, committed: Transaction) -> None:
         self._commits.release_replies(committed)

@@ -5,7 +5,7 @@ from enum import Enum, auto
 import msgspec
 
 from plas.protocol.calls import PromptKey, Wait
-from plas.protocol.engines import EngineSpec, EngineStatus
+from plas.protocol.engines import WHOLE_ENGINE, EngineShare, EngineSpec, EngineStatus
 from plas.scheduler.log.records import AbandonmentRecord, AttemptRecord, CallRecord, CallUpdate
 
 ANY_ALIAS = ""
@@ -51,6 +51,7 @@ class EngineHandle(msgspec.Struct, gc=False, eq=False):
     is_enrolled: bool = False
     """Whether it has joined the pool of its model, which the fleet must have."""
     has_slow_link: bool = False
+    share: EngineShare = msgspec.field(default_factory=lambda: WHOLE_ENGINE)
 
 
 class CompletedCall(msgspec.Struct, gc=False):

@@ -1,5 +1,8 @@
 """The engines of one model that a shard can use, and the longest context among them."""
 
+from collections.abc import Iterable
+
+from plas.protocol.balancing import ModelSummary
 from plas.protocol.engines import SIMULATED_MODEL
 from plas.protocol.settings import Limits
 from plas.scheduler.core.hosts import HostLinks, is_responsive
@@ -9,6 +12,10 @@ from plas.scheduler.log.records import PoolRecord
 RESTART_TIMEOUT_S = 300.0
 """Wall seconds for which an engine that has left still counts, so that its restart causes no
 irreversible decision."""
+SUMMARY_TIMEOUT_S = 5.0
+"""Wall seconds for which the balancer's last summary holds. They outlast its replacement."""
+BORROW_TIMEOUT_S = 15.0
+"""Wall seconds for which a pool that cannot serve expects to borrow one of the fleet's engines."""
 
 
 class RecentMaximum:
@@ -37,18 +44,38 @@ class PoolEngines:
     ) -> None:
         self.usable: dict[EngineHandle, None] = {}
         """The engines that the policy has."""
+        self.fleet = ModelSummary()
         self.had_servers = record.had_servers
         self.context_tokens = RecentMaximum(RESTART_TIMEOUT_S * time_scale)
         seen_at = min(record.context_lost_at or now, now)
         self.context_tokens.record_value(record.context_tokens, seen_at)
         self.context_tokens.record_value(0, now)
         self._is_model_simulated = record.model in ("", SIMULATED_MODEL)
+        self._borrowing_since = self._summarized_at = now
+        self._time_scale = time_scale
         self._hosts = hosts
         self._limits = limits
 
     def add_engine(self, engine: EngineHandle, now: float) -> None:
         self.usable[engine], self.had_servers = None, engine.spec.is_server
-        self.record_context_tokens(now)  # The engine can fail before the next tick.
+        self._record_context_tokens(now)  # The engine can fail before the next tick.
+
+    def set_fleet(self, summary: ModelSummary, now: float) -> None:
+        self.fleet, self._summarized_at = summary, now
+        if summary.engine_count and not self.usable:
+            self.had_servers = summary.has_servers
+        self._record_context_tokens(now)
+
+    def tick(self, now: float) -> None:
+        if now - self._summarized_at > SUMMARY_TIMEOUT_S * self._time_scale:
+            self.fleet = ModelSummary()
+        if not self.fleet.engine_count or self.can_serve():
+            self._borrowing_since = now
+        self._record_context_tokens(now)
+
+    def expects_loan(self, now: float) -> bool:
+        is_recent = now - self._borrowing_since < BORROW_TIMEOUT_S * self._time_scale
+        return self.fleet.engine_count > 0 and is_recent
 
     def list_responsive(self) -> list[EngineHandle]:
         links = self._hosts.by_incarnation
@@ -71,10 +98,17 @@ class PoolEngines:
         lengths = (engine.spec.context_tokens or limit_tokens for engine in self.usable)
         return min(max(lengths, default=limit_tokens), limit_tokens)
 
-    def record_context_tokens(self, now: float) -> None:
-        self.context_tokens.record_value(self.find_max_context_tokens() if self.usable else 0, now)
-
     def is_context_absent(self, min_context_tokens: int) -> bool:
-        """Return whether only an engine that has recently left exceeds `min_context_tokens`."""
+        """Return whether only a recent engine, or another shard's, exceeds `min_context_tokens`."""
         recent_tokens = min(self.context_tokens.get_maximum(), self._limits.context_tokens)
         return self.find_max_context_tokens() <= min_context_tokens < recent_tokens
+
+    def _record_context_tokens(self, now: float) -> None:
+        own_tokens = self.find_max_context_tokens() if self.usable else 0
+        fleet_tokens = self.fleet.context_tokens if self.fleet.has_servers else 0
+        self.context_tokens.record_value(max(own_tokens, fleet_tokens), now)
+
+
+def sum_speeds(engines: Iterable[EngineHandle]) -> float:
+    """Return the speed that the shard has of `engines`."""
+    return sum(engine.spec.speed * engine.share.fraction for engine in engines)

@@ -15,7 +15,7 @@ from plas.scheduler.core.usage import UsageTotals
 from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from plas.scheduler.log.records import PoolRecord
 from plas.scheduler.pools.attempts import Attempts
-from plas.scheduler.pools.engines import PoolEngines
+from plas.scheduler.pools.engines import PoolEngines, sum_speeds
 from plas.scheduler.pools.runnable_calls import RunnableCalls
 from plas.scheduler.pools.statistics import PoolStatistics
 from plas.scheduler.pools.tenant_limits import TenantLimits
@@ -84,7 +84,8 @@ class ModelPool:
 
     def expects_service(self, now: float) -> bool:
         """Return whether a new program would have an engine."""
-        return self.engines.can_serve() or now < self.expects_engines_until
+        engines = self.engines
+        return engines.can_serve() or engines.expects_loan(now) or now < self.expects_engines_until
 
     def add_engine(self, engine: EngineHandle, now: float) -> None:
         engine.is_enrolled = True
@@ -104,6 +105,6 @@ class ModelPool:
         self.policy.remove_program(self.members.pop(member), member, now)
 
     def tick(self, now: float) -> None:
-        self.engines.record_context_tokens(now)
+        self.engines.tick(now)
         self.runnable_calls.tick(now)
-        self.statistics.tick(now, sum(engine.spec.speed for engine in self.engines.usable))
+        self.statistics.tick(now, sum_speeds(self.engines.usable))

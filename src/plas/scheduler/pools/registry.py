@@ -151,10 +151,14 @@ class ModelPools:
 
     def compute_max_live_count(self, now: float) -> float:
         """Return the capacity for live programs. An engine that has recently left still counts."""
-        if now < self._attach_deadline:  # The engine count still understates the capacity.
+        if self.is_attaching(now):  # The engine count still understates the capacity.
             return math.inf
         engine_count = max(self._engine_count.get_maximum(), 1)
         return self._context.limits.live_programs_per_engine * engine_count
+
+    def is_attaching(self, now: float) -> bool:
+        """Return whether the engines of the previous owner may still be about to attach."""
+        return now < self._attach_deadline
 
     def schedule(self, now: float) -> None:
         if self._holds_calls:

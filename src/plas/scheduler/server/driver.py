@@ -10,6 +10,7 @@ from itertools import count
 
 from plas.policy.interface import PolicyFactory
 from plas.protocol import rpc
+from plas.protocol.balancing import LoadReport
 from plas.protocol.calls import (
     CountTokens,
     Error,
@@ -30,6 +31,7 @@ from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
 from plas.scheduler.core.shard import Shard
 from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.server.balancing import BalancingDriver
 from plas.scheduler.server.clock import WallClock
 from plas.scheduler.server.departures import DepartureTracker
 from plas.scheduler.server.host_registry import HostRegistry
@@ -89,11 +91,14 @@ class SchedulerServer:
         self._store = store
         self._create_policy = create_policy
         self._peers = Peers()
+        self._has_events = asyncio.Event()
+        self.balancing = BalancingDriver(
+            config, cell, self, self._peers, self._stop_on_error, self._has_events.set
+        )
         self._unflushed_connections: set[rpc.Connection] = set()
         self._announced_change: tuple[int, int] | None = None
         self.slot_maps = StoredSlotMap(store, cell, config, self._apply_slot_map)
         self._model_publisher = ModelPublisher(cell, config, allows_model_rollback)
-        self._has_events = asyncio.Event()
         self._pipeline = CommitPipeline(store, self._apply_outcomes)
         self._inbox: list[tuple[rpc.Connection, list[ToScheduler]]] = []
         self._failure: Exception | None = None
@@ -126,6 +131,7 @@ class SchedulerServer:
         self._host_registry.add_lost_hosts(self.shards[index].lost_hosts)
         self._departures.merge_peak_counts(self.shards[index].peak_node_counts)
         self._configure_shards()
+        self.balancing.repeat_summaries()
         logger.info(
             "acquired shard %d at epoch %d with %d live programs",
             index,
@@ -220,6 +226,7 @@ class SchedulerServer:
             for shard in self.shards.values():
                 self._pipeline.start_lookup(shard)
                 self._send_output(shard)
+            self.balancing.report_news()
 
     def _handle_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
         peer, now, shards = self._peers.ids[connection], self.read_clock(), self.shards
@@ -233,6 +240,9 @@ class SchedulerServer:
                 continue
             if isinstance(message, WatchConnection):
                 self._peers.add_watch(connection, message.client_nonce)
+                continue
+            if isinstance(message, LoadReport):
+                self.balancing.answer_report(connection, message)
                 continue
             shard = shards.get(message.shard)
             if shard is None:
@@ -278,13 +288,13 @@ class SchedulerServer:
             self._announce(includes_remote_peers=False)
             self._has_events.set()
 
-    def _has_store(self) -> bool:
+    def has_store(self) -> bool:
         """Return false once the other schedulers can have found this one's lease expired."""
         return time.monotonic() - self.store_heartbeat_at < LEASE_S
 
     def _tick_shards(self, expires_programs: bool) -> None:
         now, retention_s = self.read_clock(), self._config.retention_s
-        is_reachable = self._has_store() and self._peers.hears_gateway(HEARTBEAT_INTERVAL_S)
+        is_reachable = self.has_store() and self._peers.hears_gateway(HEARTBEAT_INTERVAL_S)
         self._peers.update_slow_peers()
         self._host_registry.expire_hosts(self._wall_clock.get_time())
         self._departures.update(self._peers.pings, self.scheduler_addresses, time.monotonic())
@@ -293,7 +303,7 @@ class SchedulerServer:
             shard.lost_hosts = lost_hosts
             shard.peak_node_counts = self._departures.get_peak_counts()
             shard.waiters.silent_peers = self._peers.silent_peers
-            shard.hosts.renews_leases = self._has_store()
+            shard.hosts.renews_leases = self.has_store()
             shard.hosts.mark_slow_links(self._peers.slow_peers)
             shard.tick(now, is_reachable)
             if self.recovery_version:
@@ -402,15 +412,11 @@ class SchedulerServer:
     def _build_announcement(self) -> Announcement:
         shards = self.shards.values()
         return Announcement(
-            [
-                (shard.index, shard.epoch, shard.count_engines(is_draining=False))
-                for shard in shards
-            ],
+            {shard.index: shard.epoch for shard in shards},
             self.scheduler_addresses,
-            {shard.index: shard.count_engines(is_draining=True) for shard in shards},
             self.slot_maps.current.version,
             time.monotonic(),
-            has_store=self._has_store(),
+            has_store=self.has_store(),
             has_gateway=self.count_responsive_peers("gateway") > 0,
             wall_time=self._wall_clock.get_time(),
             recovery_version=self.recovery_version,

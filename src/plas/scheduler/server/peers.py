@@ -102,9 +102,10 @@ class Peers:
 
     def send_announcement(self, announcement: Announcement, includes_remote_peers: bool) -> None:
         for connection, peer in self.ids.items():
-            if connection in self._watched_peers:
+            role = self.pings.get(connection, _NO_PING).role
+            if connection in self._watched_peers or role == "scheduler":
                 continue
             if peer in self.slow_peers:
                 connection.send(replace(announcement, has_slow_link=True))
-            elif includes_remote_peers or self.pings.get(connection, _NO_PING).role != "remote":
+            elif includes_remote_peers or role != "remote":
                 connection.send(announcement)

@@ -28,6 +28,7 @@ from plas.protocol.statistics import (
 from plas.scheduler.core.hosts import HostLink, is_responsive
 from plas.scheduler.core.shard import Shard
 from plas.scheduler.core.state import EngineHandle
+from plas.scheduler.pools.engines import sum_speeds
 from plas.scheduler.pools.pool import ModelPool, sum_counters
 from plas.scheduler.pools.statistics import (
     Interval,
@@ -92,9 +93,9 @@ class _Scope:
             running_count += sum(self._covers(a.member.model) for a in link.attempts.values())
         # Every dispatch and every result waits for a commit, so no engine serves without the store.
         serving_engines = [engine for engine in engines if engine.state == "serving" and has_store]
-        total_speed = sum(engine.spec.speed for engine in serving_engines)
+        total_speed = has_store * sum(sum_speeds(p.engines.list_responsive()) for p in self._pools)
         load.capacity = shard.statistics.time_scale * total_speed
-        if not serving_engines:
+        if not total_speed:
             load.state = "no_engines" if has_store else "store_unavailable"
         open_count = sum(sum(map(_get_open_call_count, pool.members)) for pool in self._pools)
         counters = sum_counters(pool.counters for pool in self._pools)
@@ -133,7 +134,7 @@ class _Scope:
                 engine.attempt_count,
             )
             for engine in link.engines.values()
-            if self._covers(engine.spec.model)
+            if self._covers(engine.spec.model) and not engine.share.is_borrowed
         ]
 
     def _list_intervals(self, window_s: float) -> list[Interval]:

@@ -1,0 +1,134 @@
+"""One engine of a host, and the shards that it is attached to."""
+
+from collections import Counter
+from collections.abc import Callable
+
+from plas.engine.host.group import EngineGroup
+from plas.engine.host.shared_engine import SharedEngine
+from plas.engine.interface import ShareableEngine
+from plas.protocol.engines import EngineShare
+
+
+class HostedEngine:
+    """The host changes `assigned_groups` and `is_offered`, and `update_attachments` applies them.
+
+    An engine that leaves a shard finishes that shard's attempts, beside those of the other shards.
+    """
+
+    def __init__(self, engine: ShareableEngine, assigned_groups: list[EngineGroup]) -> None:
+        self.engine = engine
+        self.assigned_groups = assigned_groups
+        """The first one that has a lease is that of the primary shard."""
+        self.is_offered = True
+        """If false, the engine drains from all shards, and keeps its `assigned_groups`."""
+        self._index = engine.spec.engine
+        self._groups: list[EngineGroup] = []
+        """Those that have the engine, draining or not."""
+        self._shared: SharedEngine | None = None
+        """None while at most one group has the engine, which then costs no indirection."""
+
+    def assign_group(self, group: EngineGroup, is_primary: bool) -> None:
+        if is_primary and group in self.assigned_groups:
+            self.assigned_groups.remove(group)
+        if group not in self.assigned_groups:
+            self.assigned_groups.insert(0 if is_primary else len(self.assigned_groups), group)
+
+    def unassign_group(self, group: EngineGroup) -> None:
+        """Do nothing unless another shard can use the engine."""
+        others = [other for other in self.assigned_groups if other is not group]
+        if any(other.is_available for other in others):
+            self.assigned_groups[:] = others
+
+    def is_stranded(self) -> bool:
+        """Return whether no assigned shard has given a lease for too long."""
+        return all(group.has_failed() for group in self.assigned_groups)
+
+    def update_attachments(self, now: float) -> None:
+        expected_groups = self.assigned_groups if self.is_offered else []
+        was_shared = self._shared is not None
+        for group in self._groups.copy():
+            if self._index not in group.engines:
+                self._remove_group(group, now)
+            elif (group in expected_groups) == (self._index in group.draining):
+                if group in expected_groups:
+                    group.cancel_drain(self._index, now)
+                else:
+                    group.drain_engine(self._index)
+        for group in expected_groups:
+            if group not in self._groups:
+                self._add_group(group, now)
+        if was_shared or self._shared:
+            self._report_shares()
+
+    def apply_update(self, update: Callable[[float], None], now: float) -> None:
+        """Call `update`, which changes the engine, and collect the reports that result."""
+        for group in self._groups:
+            group.advance(now)  # This suspends its attempts if the lease has expired.
+        update(now)
+        self._collect_reports()
+
+    def fail(self, reason: str) -> None:
+        """Remove the engine, which has stopped, from all shards."""
+        groups = [group for group in self._groups if self._index in group.engines]
+        for group in groups:
+            group.report_failure(self._index)
+        self._collect_reports()
+        for group in groups:
+            group.remove_failed_engine(self._index, reason)
+
+    def _collect_reports(self) -> None:
+        if self._shared is not None:
+            self._shared.route_reports()
+        elif self._groups:
+            self._groups[0].collect_reports(self.engine)
+        else:
+            self.engine.reports.clear()
+
+    def _add_group(self, group: EngineGroup, now: float) -> None:
+        for member in (*self._groups, group):
+            member.advance(now)
+        self._collect_reports()
+        if self._groups and self._shared is None:
+            self._shared = SharedEngine(self.engine, now)
+            self._groups[0].replace_engine(self._shared.add_view(self._groups[0]))
+        engine = self._shared.add_view(group) if self._shared else self.engine
+        self._groups.append(group)
+        group.add_engine(engine, now)
+        if not group.is_suspended:
+            engine.resume(now)  # The other shards can lack a lease.
+        engine.snapshot_attempts(now)  # The engine repeats its status, which the shard lacks.
+        self._collect_reports()
+
+    def _remove_group(self, group: EngineGroup, now: float) -> None:
+        self._groups.remove(group)
+        if self._shared is None:
+            self.engine.resume(now)
+            return
+        self._shared.remove_view(group)
+        if len(self._groups) == 1:
+            self._groups[0].advance(now)
+            self._shared.dissolve(now)
+            self._shared = None
+
+    def _report_shares(self) -> None:
+        """Divide the engine by the shards' claims, to each of which one slot is added."""
+        groups = [group for group in self.assigned_groups if group in self._groups]
+        primary = next((group for group in groups if group.is_available), None)
+        claims = {group: group.get_claim(self.engine.spec.model).slot_count for group in groups}
+        total_claim = sum(claims.values())
+        call_counts, tokens = Counter[EngineGroup](), Counter[EngineGroup]()
+        for attempt_id, view in self._shared.views_by_attempt.items() if self._shared else ():
+            call_counts[view.group] += 1
+            tokens[view.group] += view.group.dispatches[attempt_id].prompt_tokens
+        call_count, total_tokens = call_counts.total(), tokens.total()
+        for group, claim in claims.items():
+            share = EngineShare(
+                self._index,
+                (claim + 1) / (total_claim + len(groups)),
+                shard_count=len(groups),
+                is_borrowed=group is not (primary or groups[0]),
+                other_call_count=call_count - call_counts[group],
+                other_tokens=total_tokens - tokens[group],
+                other_slot_count=total_claim - claim,
+            )
+            group.set_share(share)

@@ -1,0 +1,1 @@
+"""Assigns the engines of the whole fleet to its shards."""

@@ -1,0 +1,143 @@
+"""A shard's side of balancing: what it tells the balancer and the hosts, and its orders."""
+
+from collections import defaultdict
+from statistics import fmean
+
+from plas.protocol.balancing import (
+    ANY_MODEL,
+    AttachedEngine,
+    BalancerReply,
+    ModelSummary,
+    PoolReport,
+    ShardReport,
+)
+from plas.protocol.engines import AttachEngine, DetachEngine, PoolClaim
+from plas.protocol.settings import Limits
+from plas.scheduler.core.hosts import HostLinks, is_responsive
+from plas.scheduler.core.state import CallPhase, EngineHandle, OpenCall
+from plas.scheduler.pools.pool import ModelPool
+from plas.scheduler.pools.registry import ModelPools
+
+FULL_CACHE_SHARE = 0.7
+"""About this share of an engine's cache holds running calls when further ones start to wait."""
+FULL_LIMIT_SHARE = 0.5
+"""An engine also counts as full with this share of `Limits.active_programs_per_engine`."""
+MIN_CONFIDENCE = 0.6
+"""A server's speed counts from this `EngineSpec.confidence` on, which takes 16 samples."""
+DEMAND_WEIGHT = 0.3
+"""The weight of the latest report in the moving average of a demand."""
+
+
+class EngineSharing:
+    def __init__(self, hosts: HostLinks, pools: ModelPools, limits: Limits) -> None:
+        self.has_news = False
+        """Whether the next report should be sent now, because it lets the fleet run more calls."""
+        self._summaries: dict[str, ModelSummary] = {}
+        self._hosts = hosts
+        self._pools = pools
+        self._limits = limits
+        self._demands: dict[str, dict[int, float]] = {}
+
+    def update_claims(self, now: float) -> None:
+        """Set what the next heartbeats tell the hosts."""
+        self._hosts.claims = {
+            pool.model: PoolClaim(
+                pool.policy.claim_slots(now) / max(len(pool.engines.usable), 1),
+                max(pool.engines.fleet.engine_count, len(pool.engines.usable)),
+            )
+            for pool in self._pools
+        }
+
+    def handle_new_engine(self, engine: EngineHandle) -> None:
+        summary = self._summaries.get(engine.spec.model, ModelSummary())
+        self.has_news |= self._get_context_tokens(engine) > summary.context_tokens
+
+    def build_report(self, cell: int, now: float) -> ShardReport:
+        self.has_news = False
+        engines_by_model: defaultdict[str, list[EngineHandle]] = defaultdict(list)
+        for engine in self._pools.iterate_engines():
+            if is_responsive(self._hosts.by_incarnation[engine.incarnation]):
+                engines_by_model[engine.spec.model].append(engine)
+        if self._pools.first.model:
+            pools = self._pools.list_served()
+            self._demands = {
+                p.model: self._average_demands(p, engines_by_model[p.model]) for p in pools
+            }
+        else:  # The shard that names the fleet's model needs an engine of it.
+            self._demands = {model: {} for model in (ANY_MODEL, *engines_by_model)}
+        reports = {
+            model: PoolReport(list(map(self._describe_engine, engines_by_model[model])), demands)
+            for model, demands in self._demands.items()
+            if engines_by_model[model] or not self._pools.is_attaching(now)
+        }
+        return ShardReport((cell, self._hosts.shard), reports)
+
+    def apply_reply(self, reply: BalancerReply, cell: int, now: float) -> None:
+        self._summaries = {ANY_MODEL: next(iter(reply.models.values()), ModelSummary())}
+        self._summaries |= reply.models
+        for pool in self._pools:
+            pool.engines.set_fleet(self._summaries.get(pool.model, ModelSummary()), now)
+        orders = [order for order in reply.orders if order.shard == (cell, self._hosts.shard)]
+        engines = {item.spec.name: item for item in self._pools.iterate_engines()} if orders else {}
+        for order in orders:
+            if (engine := engines.get(order.engine_name)) is not None:
+                index, link = engine.spec.engine, self._hosts.by_incarnation[engine.incarnation]
+                if order.target is None:
+                    self._hosts.add_command(link, DetachEngine(index))
+                else:
+                    self._hosts.add_command(
+                        link, AttachEngine(index, order.target, order.is_primary)
+                    )
+
+    def _describe_engine(self, engine: EngineHandle) -> AttachedEngine:
+        spec = engine.spec
+        return AttachedEngine(
+            spec.name,
+            self._hosts.by_incarnation[engine.incarnation].host,
+            spec.cell,
+            spec.speed if spec.confidence >= MIN_CONFIDENCE else None,
+            self._get_context_tokens(engine),
+            spec.is_server,
+            engine.share.is_borrowed,
+        )
+
+    def _get_context_tokens(self, engine: EngineHandle) -> int:
+        """A real server's cache size can be a guess, and never rejects a prompt."""
+        spec, limit_tokens = engine.spec, self._limits.context_tokens
+        tokens = spec.context_tokens or (limit_tokens if spec.is_server else spec.cache_tokens)
+        return min(tokens, limit_tokens)
+
+    def _average_demands(self, pool: ModelPool, engines: list[EngineHandle]) -> dict[int, float]:
+        previous = self._demands.get(pool.model, {})
+        return {
+            tokens: DEMAND_WEIGHT * demand + (1 - DEMAND_WEIGHT) * previous.get(tokens, 0.0)
+            for tokens, demand in self._measure_demands(pool, engines).items()
+        }
+
+    def _measure_demands(self, pool: ModelPool, engines: list[EngineHandle]) -> dict[int, float]:
+        calls = [
+            call
+            for member, program in pool.members.items()
+            if member.scheduled_count
+            for call in program.open_calls.values()
+            if call.member is member and call.phase in (CallPhase.QUEUED, CallPhase.BOUND)
+        ]
+        demands, shorter_tokens = {}, 0
+        for tokens in sorted(set(map(self._get_context_tokens, engines))):
+            if shorter_tokens:
+                calls = [
+                    c for c in calls if max(c.prompt_tokens, c.min_context_tokens) >= shorter_tokens
+                ]
+                engines = [item for item in engines if self._get_context_tokens(item) >= tokens]
+            demands[tokens if shorter_tokens else 0] = self._count_engines(calls, engines)
+            shorter_tokens = tokens
+        return demands
+
+    def _count_engines(self, calls: list[OpenCall], engines: list[EngineHandle]) -> float:
+        """Return how many engines like `engines` it takes to run all `calls` at once."""
+        max_call_count = FULL_LIMIT_SHARE * self._limits.active_programs_per_engine
+        call_count = fmean(min(item.spec.max_num_seqs, max_call_count) for item in engines)
+        cache_tokens = FULL_CACHE_SHARE * fmean(item.spec.cache_tokens for item in engines)
+        return max(
+            len(calls) / call_count, sum(call.prompt_tokens for call in calls) / cache_tokens
+        )
