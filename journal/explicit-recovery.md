@@ -48,6 +48,9 @@ Otherwise a position file on another machine would stop it later, and need a sec
 - **A gap in the epochs as the fence.** A recovery first added 1,024 to each epoch, to fence a scheduler that had
   kept running. Restoring one backup twice gives both recoveries the same epochs, which the simulation showed as an
   owner of epoch 1,027 facing a recovered store. Each batch now carries the recovery version of its acquisition.
+- **Storing the scheduler's map unconditionally.** As in 0.4.0, a running scheduler wrote its map with each exchange. In seed 64, that
+  initialized a store that had just been emptied, and the cell served it. It would also have given a rolled-back store claims to data that it
+  lacked. The store now takes a map only if it still has the version that the scheduler knows.
 - **Continuing every open move.** A restored target keeps its stale rows instead of the imported ones.
   `tests/admin/test_claims.py` shows that loss.
 

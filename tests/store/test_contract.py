@@ -404,6 +404,12 @@ async def test_removed_shard_loses_its_log_and_can_be_added_again(
     assert (await store.acquire_shard(8, 3, 1)).records == [b"new"]
 
 
+async def test_store_below_the_known_version_keeps_its_map(store: Store) -> None:
+    assert await store.exchange_slot_map(3, b"old", 9) == b"old"
+    assert await store.exchange_slot_map(9, b"new", 1, 4) == b"old"
+    assert await store.exchange_slot_map(9, b"new", 1, 3) == b"new"
+
+
 async def expect_rejected_writes(store: Store, error_type: type[Exception], message: str) -> None:
     for operation in (
         store.open(LAYOUT),

@@ -3,8 +3,11 @@
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
 from plas.protocol.wire import ShardPosition
+from plas.runtime.config import CellSettings, ClusterConfig
+from plas.scheduler.server.slot_maps import StoredSlotMap
 from plas.store.interface import (
     CommitStatus,
     Outcome,
@@ -116,3 +119,16 @@ async def test_recovery_fences_an_owner_whose_epoch_is_repeated(database, detect
     for epoch in (0, 1):
         database.acquire_shard(0, epoch, 10)
     assert await detector.commit([build_batch(3, epoch=2)]) == [Outcome(CommitStatus.FENCED)]
+
+
+async def test_running_scheduler_does_not_give_its_map_to_an_emptied_store(database):
+    store, config = AsyncStore(database), ClusterConfig([CellSettings()])
+    slot_maps = StoredSlotMap(RollbackDetector(store), 0, config, lambda: None)
+    slot_maps.offer(replace(slot_maps.current, version=1))
+    await slot_maps.store_offer()
+    with closing(MemoryStore()) as store.database:
+        store.database.open(LAYOUT)
+        with pytest.raises(StorePermanentError, match="lost version 1 of the slot map"):
+            await slot_maps.synchronize()
+        state = store.database.read_state()
+    assert state.stop_reason and not state.membership.is_initialized()

@@ -191,7 +191,8 @@ class _Recovery:
 
         async def store_map(cell: int, store: Store) -> None:
             row = build_map_row(slot_map, cell)
-            await store.exchange_slot_map(row.version, row.body, row.shard_count)
+            min_version = states[cell].membership.map_version
+            await store.exchange_slot_map(row.version, row.body, row.shard_count, min_version)
 
         for line in plan.describe():
             self._report(line)

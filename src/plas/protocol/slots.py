@@ -212,8 +212,7 @@ def has_missed_change(stored: SlotMap, offered: SlotMap, cell: int) -> bool:
     if stored.version < offered.min_map_versions.get(cell, 0):
         return True
     # Maps of earlier releases lack the minimum, as do those of a recovery that missed the cell.
-    slot_count = stored.assignment.boundaries[-1]
-    ranges = [item for item in offered.get_source().list_ranges(cell) if item[0] < slot_count]
+    ranges = offered.get_source().list_ranges(cell)
     expected = (stored.get_source(), stored.resize and stored.resize.target)
     return all(ranges != assignment.list_ranges(cell) for assignment in expected if assignment)
 

@@ -345,13 +345,16 @@ class Store(Protocol):
     async def acquire_shard(self, shard: int, epoch: int, incarnation: int) -> Acquisition | None:
         """If the stored epoch is `epoch`, commit `epoch + 1` and the owner, then load the shard."""
 
-    async def exchange_slot_map(self, version: int, body: bytes, shard_count: int) -> bytes:
+    async def exchange_slot_map(
+        self, version: int, body: bytes, shard_count: int, min_version: int = 0
+    ) -> bytes:
         """Return the body of the cell's slot map, which initially is empty and has version 0.
 
         If `version` is higher than the stored one, first store it with `body`, and create the
         missing shards below `shard_count`. If `body` is then the stored map, the other shards are
-        removed: each loses its owner and its whole log, and gets the next epoch. The first map of
-        an uninitialized store also sets its recovery version.
+        removed: each loses its owner and its whole log, and gets the next epoch. Nothing changes if
+        the stored version is below `min_version`, so that a rolled-back store keeps the map of its
+        data. The first map of an added cell also sets its recovery version.
         """
 
     async def set_stop_reason(self, reason: str, recovery_version: int) -> None:

@@ -7,7 +7,7 @@ import sqlite3
 import tempfile
 from collections import Counter
 from contextlib import ExitStack, closing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import count
 from pathlib import Path
 from unittest.mock import patch
@@ -47,7 +47,7 @@ logger = logging.getLogger(__name__)
 class Result:
     program_id: str
     call_id: str
-    text: str
+    text: str = field(repr=False)
     sent_at: float
     received_at: float
 
@@ -171,13 +171,9 @@ class RecoveryScenario:
                 self.results.append(Result(program_id, call_id, text, sent_at, reply.received_at))
             if results := [result for result in self.results if result.program_id == program_id]:
                 result, was_accepted = self.rng.choice(results), self._is_loss_accepted
-                is_stored = await self._is_stored(result)
-                assert (
-                    is_stored
-                    or was_accepted
-                    or self._is_loss_accepted
-                    or (result not in self.results)
-                ), f"P1: {result} was lost without --accept-loss"
+                if not await self._is_stored(result) and result in self.results:
+                    is_accepted = was_accepted or self._is_loss_accepted
+                    assert is_accepted, f"P1: {result} was lost without --accept-loss"
 
     async def _is_stored(self, result):
         path = f"/v1/programs/{result.program_id}/calls/{result.call_id}"

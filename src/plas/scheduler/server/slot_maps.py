@@ -91,13 +91,17 @@ class StoredSlotMap(SlotMapCache):
         return offered
 
     async def _exchange_map(self, offered: SlotMap) -> None:
-        slot_map, body = self.current, self._stored_body
+        slot_map, body, known_version = self.current, self._stored_body, self.current.version
         if offered.version > slot_map.version:
             slot_map, body = offered, msgspec.msgpack.encode(offered)
         body = await self._store.exchange_slot_map(
-            slot_map.version, body, slot_map.get_shard_count(self._cell)
+            slot_map.version, body, slot_map.get_shard_count(self._cell), known_version
         )
         stored = msgspec.msgpack.decode(body, type=SlotMap) if body else self.current
+        if (stored.version if body else 0) < known_version:
+            await self._store.stop_cell(
+                f"the store has lost version {known_version} of the slot map"
+            )
         if stored.needs_migration():
             raise ConfigError(
                 f"the store of cell {self._cell} is from a release that gave each model its own "

@@ -245,10 +245,12 @@ class PostgresStore:
             self._acquisition_ids[shard] = acquisition_id
         return acquisition
 
-    async def exchange_slot_map(self, version: int, body: bytes, shard_count: int) -> bytes:
+    async def exchange_slot_map(
+        self, version: int, body: bytes, shard_count: int, min_version: int = 0
+    ) -> bytes:
         async with self._use_schema() as connection:
-            call = "CALL exchange_slot_map($1, $2, $3, NULL)"
-            return bytes(await connection.fetchval(call, version, body, shard_count))
+            call = "CALL exchange_slot_map($1, $2, $3, $4, NULL)"
+            return bytes(await connection.fetchval(call, version, body, shard_count, min_version))
 
     async def set_stop_reason(self, reason: str, recovery_version: int) -> None:
         async with self._use_schema() as connection:

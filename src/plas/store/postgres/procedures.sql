@@ -537,15 +537,19 @@ BEGIN
 END $$;
 
 CREATE PROCEDURE exchange_slot_map(
-    new_version bigint, new_body bytea, new_shard_count integer, OUT stored_body bytea
+    new_version bigint, new_body bytea, new_shard_count integer, min_version bigint,
+    OUT stored_body bytea
 ) LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM check_writable();
     PERFORM FROM layout FOR UPDATE;
     PERFORM check_writable();  -- A hold can have had the lock.
-    UPDATE layout SET restored_at_ms = new_version
-        WHERE new_version > 0 AND map_version = 0 AND NOT EXISTS (SELECT FROM shards WHERE epoch > 0);
-    PERFORM store_slot_map(new_version, new_body, new_shard_count);
+    IF (SELECT map_version FROM layout) >= min_version THEN
+        UPDATE layout SET restored_at_ms = new_version
+            WHERE new_version > 0 AND cell >= cell_count AND map_version = 0
+            AND NOT EXISTS (SELECT FROM shards WHERE epoch > 0);
+        PERFORM store_slot_map(new_version, new_body, new_shard_count);
+    END IF;
     UPDATE layout SET map_version = map_version RETURNING slot_map INTO stored_body;
     IF stored_body = new_body AND new_body <> '' THEN
         PERFORM discard_logs(new_shard_count);

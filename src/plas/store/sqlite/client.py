@@ -105,8 +105,10 @@ class SqliteClient:
             await acquisition.load_records(read_page)
         return acquisition
 
-    async def exchange_slot_map(self, version: int, body: bytes, shard_count: int) -> bytes:
-        return (await self._call(ExchangeSlotMap(version, body, shard_count))).slot_map
+    async def exchange_slot_map(
+        self, version: int, body: bytes, shard_count: int, min_version: int = 0
+    ) -> bytes:
+        return (await self._call(ExchangeSlotMap(version, body, shard_count, min_version))).slot_map
 
     async def set_stop_reason(self, reason: str, recovery_version: int) -> None:
         await self._call(SetStopReason(reason, recovery_version))

@@ -61,7 +61,8 @@ PRAGMA journal_size_limit = 67108864;
 _TRIMMED_ROWS_PER_NEW_ROW = 2
 _TRIMMED_ROWS_PER_HEARTBEAT = 128
 
-_INITIALIZED_QUERY = "SELECT 1 FROM layout, shards WHERE map_version > 0 OR epoch > 0 LIMIT 1"
+_NEW_ADDED_CELL_QUERY = """SELECT 1 FROM layout WHERE cell >= cell_count AND map_version = 0
+    AND NOT EXISTS (SELECT 1 FROM shards WHERE epoch > 0)"""
 
 _TRANSIENT_ERROR_CODES = (
     sqlite3.SQLITE_BUSY,
@@ -168,11 +169,16 @@ class SqliteDatabase:
             [(stored_version,)] = self._execute("SELECT hold_version FROM layout")
             return bool(stored_version == hold_version)
 
-    def exchange_slot_map(self, version: int, body: bytes, shard_count: int) -> bytes:
+    def exchange_slot_map(
+        self, version: int, body: bytes, shard_count: int, min_version: int = 0
+    ) -> bytes:
         with self.transaction():
-            if version and not self._execute(_INITIALIZED_QUERY).fetchall():
-                set_recovery_version(self._connection, version)
-            self._store_slot_map(SlotMapRow(version, body, shard_count))
+            if self._execute(
+                "SELECT 1 FROM layout WHERE map_version >= ?", (min_version,)
+            ).fetchall():
+                if version and self._execute(_NEW_ADDED_CELL_QUERY).fetchall():
+                    set_recovery_version(self._connection, version)
+                self._store_slot_map(SlotMapRow(version, body, shard_count))
             self._force_flush(0)
             stored_body = read_slot_map(self._connection)
             if body and stored_body == body:

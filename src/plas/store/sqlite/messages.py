@@ -72,6 +72,7 @@ class ExchangeSlotMap(Message):
     version: int
     body: bytes
     shard_count: int
+    min_version: int
 
 
 class SetStopReason(Message):

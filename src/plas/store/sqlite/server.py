@@ -181,8 +181,8 @@ class SqliteServer:
                 return Success(request_id, first_number=writer.purge_log(shard))
             case RemoveScheduler(name, incarnation):
                 writer.remove_scheduler(name, incarnation)
-            case ExchangeSlotMap(version, body, shard_count):
-                slot_map = writer.exchange_slot_map(version, body, shard_count)
+            case ExchangeSlotMap(version, body, shard_count, min_version):
+                slot_map = writer.exchange_slot_map(version, body, shard_count, min_version)
                 return Success(request_id, slot_map=slot_map)
             case SetStopReason(reason, recovery_version):
                 writer.set_stop_reason(reason, recovery_version)
