@@ -17,5 +17,3 @@ still gets its result.
 
 **Test.** `test_call_id_is_reused_if_only_the_cache_key_of_the_parent_differs`
 (tests/gateway/test_forked_sessions.py).
-`test_follow_up_of_an_earlier_release_does_not_match_a_parent_in_another_program`
-(tests/gateway/test_known_issues.py) is expected to fail.

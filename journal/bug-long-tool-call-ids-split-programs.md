@@ -1,13 +1,13 @@
 # A handoff splits an inferred program if tool call IDs are long
 
-**Found by** a model, testing 0.3.0. **Open.**
+**Found by** a model, testing 0.3.0. Fixed in 0.5.0 by giving such servers a shorter ID; see [request-hash.md](request-hash.md).
 
 **Symptom.** On llama.cpp, a run without a session header starts a new program whenever its opening changes.
 
 **Cause.** The program's tag and the server's ID do not fit into 40 characters, so the ID has no tag. The last
 assistant message then identifies the program, but only in the shard of its opening.
 
-**Why it is open.** The server's ID has 190 random bits and the program 128, and 40 characters hold 240. A fix must
+**Why it stayed open in 0.4.0.** The server's ID has 190 random bits and the program 128, and 40 characters hold 240. A fix must
 either give servers other IDs than their own, exceed the length to which clients cut IDs, or ask every shard about each
 such request, which makes it depend on all cells. The docs promise the opposite of each.
 
@@ -27,5 +27,4 @@ collide about 7 times.
 loses. A retry could then miss its call and run it again, which is worse than a split. Short roots only for calls without
 an ID would split every conversation that mixes both kinds of call.
 
-**Test.** `test_long_tool_call_id_carries_its_inferred_program` in tests/gateway/test_known_issues.py, which is
-expected to fail.
+**Test.** `test_long_id_keeps_a_handoff_in_its_program` in tests/gateway/test_tool_call_ids.py.

@@ -1,6 +1,6 @@
 # Records of 0.1.0 and 0.2.0 cannot tell some requests apart
 
-**Found by** a model, testing 0.3.0. **Open.**
+**Found by** a model, testing 0.3.0. It is a limit.
 
 **Symptom.** A call ID of those releases that is reused with another thinking budget gets the stored result, as does
 a prompt constructed to have the XXH3 hash of a call of 0.1.0. After such a release deleted a program, new call IDs in
@@ -22,5 +22,4 @@ compared its hash. On the store of 0.2.0 in tests/store/test_upgraded_translatio
 infers from keyed digests whether 0.2.0 made a copy, and would have to rebuild it byte for byte. The prototype was discarded,
 because each wrong inference takes a result from a correct client, while the bug needs a reused ID.
 
-**Test.** `test_call_of_an_earlier_release_does_not_match_another_thinking_budget` in
-tests/gateway/test_known_issues.py, which is expected to fail.
+**Tests.** tests/gateway/test_legacy_calls.py shows what each release's records can tell apart.

@@ -13,5 +13,4 @@ comes anywhere in the response, up to the first one with the second call's argum
 those of one call, and splitting them would make an agent run a call that the model did not make. That was tried: a call
 with an empty first fragment became two.
 
-**Tests.** `test_tool_calls_with_one_index_are_separated_by_their_ids` (tests/engine/test_answers.py), and an expected
-failure in tests/engine/test_known_issues.py.
+**Tests.** `test_tool_calls_with_one_index_are_separated_by_their_ids` (tests/engine/test_answers.py).

@@ -96,12 +96,13 @@ def test_tool_call_is_streamed_with_its_whole_name(names):
             [("a", "f", ""), ("b", "f", ""), ("a", None, "{}"), ("b", None, "[]")],
             [("f", "{}"), ("f", "[]")],
         ),
+        ([("a", "f", ""), ("b", "f", '{"path":"src"}')], [("f", '{"path":"src"}')]),
     ],
     ids=[
         *("whole calls", "no arguments", "ID per fragment", "ID without a name", "late ID"),
         *("empty first fragment", "empty last fragment", "empty second start", "two fragmented"),
         *("later fragment without an ID", "repeated ID", "earlier fragment without an ID"),
-        "interleaved",
+        *("interleaved", "deltas of one call or of two"),
     ],
 )
 def test_tool_calls_with_one_index_are_separated_by_their_ids(fragments, expected):

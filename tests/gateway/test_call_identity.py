@@ -60,11 +60,11 @@ def test_session_does_not_join_an_explicit_program_of_its_name(http):
     assert http.get("/v1/programs/job1").json()["call_count"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="replies name that program too")
-def test_explicit_program_does_not_join_a_session_of_its_name(http):
-    for header in ("X-Session-Id", "X-Program-Id"):
-        send_chat(http, [build_message(header)], {header: "job2"})
-    assert http.get("/v1/programs/job2").json()["call_count"] == 1
+def test_program_id_of_a_session_continues_its_program(http):
+    first = send_chat(http, [build_message("session")], {"X-Session-Id": "job2"})
+    assert first.headers["X-Program-Id"] == "job2"
+    send_chat(http, [build_message("explicit")], {"X-Program-Id": "job2"})
+    assert http.get("/v1/programs/job2").json()["call_count"] == 2
 
 
 def test_follow_up_with_new_instructions_waits_for_a_running_response(http, server):

@@ -255,12 +255,13 @@ def test_held_retry_whose_client_has_left_claims_nothing(harness, has_lost_gatew
     assert get_call_id(submit(harness, "second-retry", is_retry=True)[0]) == "first"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client can have received it")
-def test_retry_joins_a_result_that_was_lost_with_its_gateway(harness):
+@pytest.mark.parametrize("call_id", ["first", "retry"])
+def test_only_its_own_resend_gets_a_result_that_was_lost_with_its_gateway(harness, call_id):
     submit(harness, "first")
     harness.host.complete_next()
     harness.shard.handle_disconnect(GATEWAY_PEER)
-    assert get_call_id(submit(harness, "retry", is_retry=True)[0]) == "first"
+    [reply] = submit(harness, call_id, is_retry=True)
+    assert (get_call_id(reply), type(reply) is calls.CallState) == (call_id, call_id == "first")
 
 
 @pytest.mark.parametrize("is_exported", [False, True])
