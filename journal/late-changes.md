@@ -26,6 +26,7 @@ at the last miss. That clock runs no faster than real time, so the error is agai
 ## Limits
 
 - A delay before the gateway reads the request cannot be seen.
-- Misses do not move in a resize. A change whose slot moves after its arrival gets 503 from its gateway. That leaves the
-  milliseconds in which the gateway has a step of the resize and the source shard has not.
+- In a resize, each exported page has the age of its program's last miss. A change whose slot has moved in a resize that
+  has since ended gets 503 from its gateway. The first version did that for any moved slot: plain cancellations then often
+  got 503 during a resize, and a miss in the source was still unknown to a request that began at the target.
 - A late call is not a change in this sense: it destroys nothing, and its ID keeps it from running twice.

@@ -3,11 +3,14 @@
 import socket
 import time
 
+import pytest
 from msgspec.structs import replace
 
 from plas.protocol import calls
 from plas.protocol.moves import Redirect
 from plas.protocol.multiplex import Request, encode_frame
+from plas.protocol.slots import Resize
+from plas.protocol.wire import Announcement
 from tests.gateway.test_multiplex import UPGRADE, read_frame, send_bytes
 from tests.http.background import TIMEOUT_S
 
@@ -44,3 +47,25 @@ def test_change_has_the_time_at_which_it_was_read_before_a_pause(scripted):
     scripted.send("DELETE", "/v1/programs/late")
     request = scripted.owner.receive(calls.DeleteProgram)
     assert request.arrived_at <= time.monotonic() + offset_s - pause_s
+
+
+@pytest.mark.parametrize("resize_id", [1, 3, None])
+def test_plain_change_follows_its_slot_only_within_one_resize(scripted, resize_id):
+    slot_map, scheduler = scripted.gateway.owners.slot_map, scripted.owner
+    response = scripted.send("DELETE", "/v1/programs/p")
+    request = scheduler.receive(calls.DeleteProgram)
+    cells = {0: replace(slot_map.cells[0], shard_count=2)}
+    slot_map = replace(
+        slot_map,
+        version=4,
+        cells=cells,
+        assignment=replace(slot_map.assignment, shards=[(0, 1)]),
+        resize=resize_id and Resize(resize_id, slot_map.assignment, cells),
+    )
+    scheduler.send(slot_map)
+    scheduler.send(Announcement({0: 1, 1: 1}, [], map_version=4))
+    scheduler.send(Redirect(request.request_id, 4))
+    if resize_id == 1:
+        assert scheduler.receive(calls.DeleteProgram).shard == 1
+    else:
+        assert response.getresponse().status == 503

@@ -3,7 +3,8 @@
 import pytest
 
 from plas.protocol import calls
-from plas.protocol.moves import PurgeTenantText
+from plas.protocol.moves import ExportProgram, ImportProgram, Move, PurgeTenantText
+from plas.protocol.routing import build_program_key
 from plas.scheduler.core import late_changes
 from tests.scheduler.guarded_shard import patch_slot_guard
 from tests.scheduler.shard_harness import GATEWAY_PEER
@@ -48,3 +49,28 @@ def test_completed_deletion_of_a_tenant_rejects_an_earlier_one(build_harness, mo
     harness.submit("c0")
     [reply] = harness.send(calls.DeleteProgram, arrived_at=harness.now - 1)
     assert reply.code == "outcome_unknown"
+
+
+@pytest.mark.parametrize("has_program", [False, True])
+def test_miss_moves_to_a_shard_with_another_clock(build_harness, monkeypatch, has_program):
+    patch_slot_guard(monkeypatch)
+    source, target = build_harness(), build_harness()
+    target.advance(100, target.host)
+    source.send(calls.DeleteProgram)
+    if has_program:
+        source.submit("c0")
+        source.host.complete_next()
+    source.advance(2, source.host)
+    move = Move(build_program_key("t", "p"), 1, 1, (0, 0), (1, 0))
+    source.shard.handle_resize_request(
+        GATEWAY_PEER, ExportProgram(-1, 0, move, 0, False), source.now
+    )
+    source.commit()
+    request = ImportProgram(-1, 0, move, source.replies[-1][-1])
+    target.shard.handle_resize_request(GATEWAY_PEER, request, target.now)
+    target.commit()
+    target.submit("c1")
+    assert (
+        target.send(calls.DeleteProgram, arrived_at=target.now - 2.5)[0].code == "outcome_unknown"
+    )
+    assert target.send(calls.DeleteProgram, arrived_at=target.now - 1.5)[0].status == "deleted"

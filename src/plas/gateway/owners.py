@@ -215,8 +215,12 @@ class Owners:
         if address is None or not self.slot_map.has_shard(address):
             address = self.slot_map.locate_program(request.tenant, request.program_id)
         is_moved = address != (previous_queue.cell, request.shard)
-        # Only the former shard knows whether it has answered a resubmission of a change.
-        is_fenced = _needs_fence(request) or isinstance(request, calls.ChangeRequest)
+        # Only within one resize does a shard tell the next which changes have missed a program.
+        resize = self.slot_map.resize
+        is_same_resize = resize is not None and resize.resize_id <= operation.map_version + 1
+        is_fenced = _needs_fence(request) or (
+            isinstance(request, calls.ChangeRequest) and not is_same_resize
+        )
         if is_moved and operation.map_version != self.slot_map.version and is_fenced:
             self.fail(operation, _build_owner_error())
             return

@@ -6,6 +6,7 @@ only once it has imported that copy, or has learned that there is none. Any node
 repeat any step at any time.
 """
 
+import math
 from typing import Literal
 
 import msgspec
@@ -77,6 +78,8 @@ class ProgramPage(Message):
     """The source's model time, on whose clock the times in `snapshot` are."""
     is_continuable: bool = False
     """The program was inferred and live, so an alias must find it in the target too."""
+    miss_age_s: float = math.inf
+    """At most the time since a change has missed the program in the source. See `LateChanges`."""
 
 
 class ProgramKeys(Message):

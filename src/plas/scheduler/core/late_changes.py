@@ -9,7 +9,7 @@ import math
 from collections import OrderedDict
 
 from plas.protocol.calls import ChangeRequest
-from plas.protocol.routing import build_program_key
+from plas.protocol.routing import build_program_key, split_program_key
 from plas.scheduler.core.submission import RequestError
 from plas.scheduler.log.retention_clock import RetentionClock
 
@@ -25,24 +25,32 @@ class LateChanges:
         self._clock = clock
         self._time_scale = time_scale
         self._missed_at: OrderedDict[str, float] = OrderedDict()
-        """The model time of the last miss by program key or tenant, oldest first."""
+        """The model time of the last miss by program key or tenant, in the order of recording."""
         self._any_missed_at = -math.inf
         """At least the time of each miss that `_missed_at` lacks."""
         if missed_uptime_s is not None:
             self._any_missed_at = now - (clock.uptime_s - missed_uptime_s) * time_scale
 
-    def record_miss(self, key: str, now: float) -> None:
+    def get_miss_time(self, key: str) -> float:
+        """Return at least the model time of the last miss of the program `key`."""
+        tenant_missed_at = self._missed_at.get(split_program_key(key)[0], -math.inf)
+        return max(self._any_missed_at, tenant_missed_at, self._missed_at.get(key, -math.inf))
+
+    def record_miss(self, key: str, now: float, age_s: float = 0.0) -> None:
         """`key` is a program's, or a tenant whose deletion has found no further program."""
-        self.missed_uptime_s = self._clock.uptime_s
-        self._missed_at[key] = now
+        if now - age_s <= self.get_miss_time(key):
+            return
+        uptime_s = self._clock.uptime_s - age_s / self._time_scale
+        self.missed_uptime_s = max(self.missed_uptime_s or uptime_s, uptime_s)
+        self._missed_at[key] = now - age_s
         self._missed_at.move_to_end(key)
         if len(self._missed_at) > MAX_MISS_COUNT:
-            self._any_missed_at = self._missed_at.popitem(last=False)[1]
+            _, evicted_at = self._missed_at.popitem(last=False)
+            self._any_missed_at = max(self._any_missed_at, evicted_at)
 
     def check_change(self, request: ChangeRequest) -> None:
         """Raise `RequestError` if `request` must not change its program."""
-        keys = request.tenant, build_program_key(request.tenant, request.program_id)
-        missed_at = max(self._missed_at.get(key, self._any_missed_at) for key in keys)
+        missed_at = self.get_miss_time(build_program_key(request.tenant, request.program_id))
         if request.arrived_at is not None and request.arrived_at * self._time_scale < missed_at:
             message = "a resubmission can have overtaken this request; resubmit the same request"
             raise RequestError("outcome_unknown", message)

@@ -269,6 +269,7 @@ class Shard:
             self.lifecycle,
             self._aliases,
             self._abandoned,
+            self._late_changes,
             self.log_purge,
             self._log.exported_retries,
         )
@@ -348,6 +349,7 @@ class Shard:
         elif isinstance(request, ExportProgram):
             self._exporter.export_program(peer, request, now)
         elif isinstance(request, ImportProgram):
+            self._late_changes.record_miss(request.move.key, now, request.page.miss_age_s)
             self._importer.import_program(peer, request)
         else:
             self._exporter.purge_program(peer, request)

@@ -19,6 +19,7 @@ from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.call_index import CallIndex, decode_entries
 from plas.scheduler.core.commits import CommitQueue, TombstoneRange
 from plas.scheduler.core.history import decode_summary
+from plas.scheduler.core.late_changes import LateChanges
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.lost_data import LOST_ROW, is_program_lost
 from plas.scheduler.core.programs import Programs, decode_snapshot
@@ -74,6 +75,7 @@ class Exporter:
         lifecycle: Lifecycle,
         aliases: Aliases,
         abandoned: AbandonedCalls,
+        late_changes: LateChanges,
         log_purge: LogPurge,
         exported_retries: ExportedRetries,
     ) -> None:
@@ -84,6 +86,7 @@ class Exporter:
         self._lifecycle = lifecycle
         self._aliases = aliases
         self._abandoned = abandoned
+        self._late_changes = late_changes
         self._log_purge = log_purge
         self._continuable_keys: set[str] = set()
         """The inferred programs that were live until their export, and have not been purged."""
@@ -226,6 +229,7 @@ class Exporter:
     def _read_page(self, peer: int, request: ExportProgram, row: ReadResult, now: float) -> None:
         key = request.move.key
         page = ProgramPage(request.request_id, request.offset, "absent", exported_at=now)
+        page.miss_age_s = now - self._late_changes.get_miss_time(key)
 
         def send_call_keys(call_keys: ReadResult, _now: float) -> None:
             page.call_keys = call_keys.values
