@@ -67,7 +67,12 @@ def test_compaction_that_overflows_the_context_is_repeated_with_less(server, run
 
 def test_long_answer_is_complete(server, run_codex):
     server.scripts = [[{"content": "word "}] * 6000]
-    assert run_codex('--config=web_search="cached"', "Write.").split() == ["word"] * 6000
+    assert run_codex("Write.").split() == ["word"] * 6000
+
+
+def test_error_for_the_default_web_search_names_the_setting(run_codex):
+    events = run_codex("--json", '--config=web_search="cached"', "Write.", exit_code=1)
+    assert "gateway.omit_web_search" in events
 
 
 def test_reasoning_returns_to_the_server_and_a_custom_tool_runs(server, run_codex, tmp_path):
