@@ -61,6 +61,15 @@ def test_root_of_release_0_3_0_omits_unread_references(scripted, content):
     assert send_repeat(scripted, RESPONSES_PATH, body, {"X-Call-Id": "c"}, stored)[0] == 200
 
 
+def test_root_of_release_0_4_0_separates_the_last_turn_of_an_opening(scripted):
+    output = {"role": "assistant", "content": "a"}
+    tool_call = {"type": "function_call", "call_id": "i", "name": "run", "arguments": "{}"}
+    body = {"input": [output, {"type": "additional_tools", "tools": TOOLS}, tool_call, USER]}
+    submit, _ = admit_call(scripted, RESPONSES_PATH, body, HEADERS)
+    stored = replace(build_hashes(submit, 4), program_id="prompt-5f70f5b7f05413b7")
+    assert send_repeat(scripted, RESPONSES_PATH, body, {"X-Call-Id": "c"}, stored)[0] == 200
+
+
 def test_release_0_1_0_hashed_max_completion_tokens_of_a_chat_request():
     body = {"messages": [USER], "max_completion_tokens": 5}
     data = json.dumps(body | {"logprobs": True}).encode()

@@ -28,7 +28,7 @@ class ItemReferences:
     def __init__(self, gateway: Gateway, exchange: Exchange) -> None:
         self._gateway = gateway
         self._exchange = exchange
-        self._max_repeat_bytes = gateway.server.get_body_limit(exchange)
+        self._max_repeat_bytes = gateway.server.limits.repeat_body_bytes
         self._outputs: dict[_CallKey, Call | None] = {}
         """None stands for a call that its shard has deleted."""
         self.has_references = False

@@ -12,9 +12,13 @@ from plas.gateway.http.exchange import HttpError
 from plas.gateway.identifiers import CHAT_PATH, RESPONSES_PATH, is_valid_id
 from plas.gateway.legacy.items import build_appender
 from plas.gateway.legacy.translations import CURRENT_VERSION, translate_completion
+from plas.gateway.prompts import encode_messages
 from plas.gateway.steps import Steps
+from plas.protocol.chat import ChatMessage
 
 _VERSION_1_PROGRAM_HEADERS = (b"x-claude-code-prompt-id", *SESSION_HEADERS[2:])
+_BOUNDARY = ChatMessage("boundary")
+[_ENCODED_BOUNDARY] = encode_messages([_BOUNDARY])
 
 
 def list_legacy_roots(sender: CompletionSender) -> Steps[set[str]]:
@@ -30,6 +34,10 @@ def list_legacy_roots(sender: CompletionSender) -> Steps[set[str]]:
         with suppress(HttpError):
             appender = build_appender(path, version, append_unresolved_item)
             roots.add(select(sender.identity.translate_opening(appender)))
+    if path == RESPONSES_PATH and b"additional_tools" in sender.body:
+        with suppress(HttpError):
+            opening = sender.identity.translate_opening(_append_with_boundary)
+            roots.add(select([message for message in opening if message != _ENCODED_BOUNDARY]))
     if has_old_calls and path == RESPONSES_PATH and _has_reference_in_opening(sender):
         # Version 3 hashed the references that it had read for the last turn, and skipped others.
         with suppress(HttpError):
@@ -38,6 +46,15 @@ def list_legacy_roots(sender: CompletionSender) -> Steps[set[str]]:
             appender = build_appender(path, 3, references.append_item)
             roots.add(select(request.identity.translate_opening(appender)))
     return roots
+
+
+def _append_with_boundary(messages: MessageBuffer, item: InputItem) -> None:
+    """Version 4 translated the last turn apart, so this item, which has no message, could separate
+    two outputs."""
+    if item.type == "additional_tools":
+        messages.append(_BOUNDARY)
+    else:
+        build_appender(RESPONSES_PATH, 4, append_unresolved_item)(messages, item)
 
 
 def _find_version_1_program(sender: CompletionSender) -> str:
