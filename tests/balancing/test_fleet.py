@@ -66,7 +66,7 @@ def test_balanced_hosts_connect_only_to_their_own_cells(start_fleet):
 
 def test_cell_that_loses_its_host_rejects_no_program_and_gets_its_engines_back(start_fleet):
     fleet = start_fleet(4, 4, 4, 4)
-    fleet.stop_processes(["host-3"])
+    fleet.stop_host("host-3")
     tasks = []
     for program_id in fleet.list_program_ids((3, 0), 40):
         tasks.append(fleet.start_calls([program_id]))
@@ -83,7 +83,9 @@ def test_cell_that_loses_its_host_rejects_no_program_and_gets_its_engines_back(s
 
 def test_shard_gets_an_engine_while_the_cell_of_the_balancer_is_down(start_fleet):
     fleet = start_fleet(1, 2, 1)
-    fleet.stop_processes([*fleet.list_cell_processes(0), "host-0", "host-2"])
+    fleet.stop(0, ["store", "scheduler"])
+    fleet.stop_host("host-0")
+    fleet.stop_host("host-2")
     started_at = fleet.simulation.now
     fleet.wait_for_calls(fleet.start_calls(fleet.list_program_ids((2, 0), 4)))
     assert fleet.simulation.now - started_at < 10
@@ -107,10 +109,10 @@ def test_shared_engines_of_a_failed_cell_serve_others_and_keep_its_attempts(star
     fleet = start_fleet(2, 0, 0)
     task = fleet.start_calls(fleet.list_program_ids((0, 0), 2), 4000)
     fleet.run_for(2)
-    fleet.stop_processes(names := fleet.list_cell_processes(0, roles))
+    fleet.stop(0, roles)
     fleet.run_for(15)
     fleet.wait_for_calls(fleet.start_calls(fleet.list_program_ids((1, 0), 4)))
-    fleet.start_processes(names)
+    fleet.start(0)
     fleet.wait_for_calls(task)
     assert_single_attempts(fleet)
 
@@ -118,14 +120,14 @@ def test_shared_engines_of_a_failed_cell_serve_others_and_keep_its_attempts(star
 @pytest.mark.parametrize("roles", [["store"], ["scheduler"]])
 def test_unshared_engines_of_a_failed_cell_join_another_within_15_s_and_return(start_fleet, roles):
     fleet = start_fleet(2, 2)
-    fleet.stop_processes(names := fleet.list_cell_processes(0, roles))
+    fleet.stop(0, roles)
     fleet.run_for(15)
     assert fleet.list_shards("host-0") == [(0, 0), (1, 0)]
-    fleet.stop_processes(["host-1"])
+    fleet.stop_host("host-1")
     fleet.wait_for_calls(fleet.start_calls(fleet.list_program_ids((1, 0), 4)))
     assert 429 not in fleet.statuses
     fleet.start_host("host-1", 1, 2)
-    fleet.start_processes(names)
+    fleet.start(0)
     fleet.run_for(SETTLE_S)
     assert (fleet.count_engines(), fleet.list_connected_cells("host-0")) == ([2, 2], {0})
 
@@ -134,20 +136,19 @@ def test_draining_host_finishes_the_calls_of_all_cells(start_fleet):
     fleet = start_fleet(1, 0)
     task = fleet.start_calls([fleet.list_program_ids((cell, 0), 1)[0] for cell in (0, 1)], 500)
     fleet.run_for(1)
-    fleet.processes["host-0"].send_signal(signal.SIGTERM)
+    fleet.host_processes["host-0"].send_signal(signal.SIGTERM)
     fleet.wait_for_calls(task)
     fleet.run_for(1)
-    assert not fleet.processes["host-0"].is_alive
+    assert not fleet.host_processes["host-0"].is_alive
 
 
 def test_attempts_of_a_shared_engine_outlast_a_restart_of_all_schedulers(start_fleet):
     fleet = start_fleet(1, 0, 0)
     task = fleet.start_calls([fleet.list_program_ids((cell, 0), 1)[0] for cell in range(3)], 3000)
     fleet.run_for(2)
-    names = [name for cell in range(3) for name in fleet.list_cell_processes(cell, ["scheduler"])]
-    fleet.stop_processes(names)
+    fleet.stop(roles=["scheduler"])
     fleet.run_for(6)
-    fleet.start_processes(names)
+    fleet.start(roles=["scheduler"])
     fleet.wait_for_calls(task)
     assert_single_attempts(fleet)
 
@@ -193,3 +194,36 @@ def test_random_orders_and_lost_leases_repeat_no_call(start_fleet, seed):
         fleet.wait_for_calls(task)
     assert_single_attempts(fleet)
     assert {1, 3} <= share_counts
+
+
+def raise_epoch(fleet, cell):
+    for _ in range(3):
+        fleet.stop(cell, ["scheduler"])
+        fleet.start(cell)
+        fleet.run_for(6)
+
+
+@pytest.mark.parametrize("start_fleet", ["simulated"], indirect=True)
+def test_engine_leaves_a_removed_cell_and_serves_an_added_cell_without_a_host(start_fleet):
+    fleet = start_fleet(1, 0)
+    for cell_count in (1, 2):
+        fleet.resize(cell_count)
+    fleet.wait_for_calls(fleet.start_calls(PROGRAM_IDS))
+    assert {shard[0] for _, shard, _ in fleet.dispatches} == {0, 2}
+    assert fleet.list_shards("host-0") == [(0, 0), (2, 0)]
+
+
+@pytest.mark.parametrize("start_fleet", ["simulated"], indirect=True)
+def test_engine_serves_a_cell_again_that_was_restored_after_its_loan(start_fleet):
+    fleet = start_fleet(1, 0)
+    backup_path = fleet.back_up(1)
+    raise_epoch(fleet, 1)
+    fleet.start_host("host-1", 1)
+    fleet.run_for(SETTLE_S)
+    assert fleet.list_connected_cells("host-0") == {0}
+    fleet.stop_host("host-1")
+    fleet.stop(roles=["store", "scheduler", "gateway"])
+    fleet.restore(1, backup_path)
+    fleet.start(roles=["store", "gateway"])
+    fleet.recover()
+    fleet.wait_for_calls(fleet.start_calls(PROGRAM_IDS))

@@ -19,16 +19,20 @@ from tests.fault_simulation.fleet.event_loop import Process, Simulation
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.fleet.http_client import HttpClient
 from tests.fault_simulation.fleet.servers import ServerDeployment
+from tests.fault_simulation.test_stale_stores import Fleet
 
 TIMEOUT_S = 200.0
 
 
-class VirtualFleet(ServerDeployment):
+class VirtualFleet(ServerDeployment, Fleet):
     """With `has_servers`, each engine is a server of 4 slots behind the adapter."""
+
+    build_arguments = Fleet.build_arguments
 
     def __init__(self, simulation, directory, cell_count, shard_count, has_servers, **settings):
         self.has_servers, self.run_for = has_servers, simulation.run_for
-        self.hosts, self.dispatches, self.statuses = {}, [], Counter()
+        self.hosts, self.host_processes = {}, {}
+        self.dispatches, self.statuses = [], Counter()
         """`dispatches` has the host's name, the shard and the command of each attempt."""
         sizes = [CellSize("sqlite", shard_count, shard_count, shard_count)] * cell_count
         identity = Identity(cell_count, shard_count, "sqlite", "secret", "", cell_sizes=sizes)
@@ -52,22 +56,12 @@ class VirtualFleet(ServerDeployment):
             arguments.append(f"--server-url=http://127.0.0.1:{(port := next(self._server_ports))}")
             Process(self.simulation, f"server-{port}").start(self._run_server(port))
         run, parser = COMMANDS["engine"]
-        process = self.processes[name] = Process(self.simulation, name)
+        process = self.host_processes[name] = Process(self.simulation, name)
         with patch("uvloop.run", process.start):
             run(parser.parse_args(arguments))
 
-    def list_cell_processes(self, cell, roles=("store", "scheduler")):
-        return [
-            spec.name for spec in self.plan.processes if spec.cell == cell and spec.role in roles
-        ]
-
-    def stop_processes(self, names):
-        for name in names:
-            self.processes[name].kill()
-
-    def start_processes(self, names):
-        for name in names:
-            self._start_process(name)
+    def stop_host(self, name):
+        self.host_processes[name].kill()
 
     def list_program_ids(self, shard, count, prefix="p"):
         slot_map, program_ids = self.config.build_initial_map(), []
@@ -107,10 +101,8 @@ class VirtualFleet(ServerDeployment):
         return task.result()
 
     def fetch_status(self):
-        request = HttpClient(self, "t", random.Random(0)).fetch(Request("GET", "/v1/cluster"))
-        task = Process(self.simulation, "clients").start(request).main_task
-        self.simulation.run_until(task.done, TIMEOUT_S, "no status")
-        return task.result().body
+        client = HttpClient(self, "t", random.Random(0))
+        return self.run_command(client.fetch(Request("GET", "/v1/cluster"))).body
 
     def count_engines(self):
         return [shard["engine_count"] for shard in self.fetch_status()["shards"]]

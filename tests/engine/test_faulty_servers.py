@@ -128,9 +128,10 @@ def test_failed_probe_aborts_no_working_request(fleet):
     assert (call.text, call.attempt_count) == (build_text(0, 4), 1)
 
 
-def test_suspected_server_keeps_its_request_and_does_not_count_as_an_engine(fleet):
+@pytest.mark.parametrize("shard_count", [1, 2])
+def test_suspected_server_keeps_its_request_and_does_not_count_as_an_engine(fleet, shard_count):
     servers = fleet.create_servers(2)
-    fleet.start("--shards=1")
+    fleet.start(f"--shards={shard_count}")
     for server in servers:
         server.token_limit = 0
     fleet.submit_calls(1, max_tokens=20_000)

@@ -95,13 +95,6 @@ def fetch_current_status(client: httpx.Client, url: str) -> dict[str, Any]:
 def iterate_problems(status: dict[str, Any]) -> Iterator[str]:
     if count := status["unavailable_shard_count"]:
         yield f"{count} of the shards cannot serve"
-    for cell in sorted({row["cell"] for row in status["shards"] if row["state"] == "no_engines"}):
-        rows = [row for row in status["shards"] if row["cell"] == cell]
-        if 0 < (count := sum(row["engine_count"] for row in rows)) < len(rows):
-            yield (
-                f"cell {cell} has {len(rows)} shards, but engines for only {count}; add engines, "
-                "or remove shards with `plas resize`"
-            )
     for model in _list_served_models(status):
         if status["engine_count"] and not model["engine_count"]:
             yield f"no engine serves the model {model['name']!r}; add one, or retire the model"

@@ -27,7 +27,9 @@ class CellLinks:
         self._on_owner_change = on_owner_change
         self._map_request = MapRequest()
         self.own_directory = self._build_directory(own_cell)
+        self._own_cell = own_cell
         self._directories = {own_cell: self.own_directory}
+        """Each outlasts its connections, so that a recovered cell learns the host's last epochs."""
         self._tasks: dict[int, asyncio.Task[None]] = {}
 
     async def run(self) -> None:
@@ -50,10 +52,10 @@ class CellLinks:
         """Connect to `cells`, and disconnect from all others but the host's own."""
         for cell in self._tasks.keys() - set(cells):
             self._tasks.pop(cell).cancel()
-            del self._directories[cell]
-        for cell in set(cells) - self._directories.keys():
-            directory = self._directories[cell] = self._build_directory(cell)
-            self._tasks[cell] = asyncio.create_task(directory.run_remote())
+        for cell in set(cells) - {self._own_cell, *self._tasks}:
+            if cell not in self._directories:
+                self._directories[cell] = self._build_directory(cell)
+            self._tasks[cell] = asyncio.create_task(self._directories[cell].run_remote())
 
     def _build_directory(self, cell: int) -> Directory:
         return Directory(

@@ -100,7 +100,7 @@ def compute_utilization(answers: list[ShardStats]) -> float | None:
 
 
 def _count_desired_engines(cell_answers: list[ShardStats]) -> int:
-    """Each shard needs at least one engine, and no engine serves two models."""
+    """A shard serves best with an engine of its own, and no engine serves two models."""
     demands: defaultdict[str, float] = defaultdict(float)
     for pool in (pool for stats in cell_answers for pool in stats.list_pools()):
         demands[pool.model] += pool.load.desired_engine_count
