@@ -6,7 +6,7 @@ import tracemalloc
 import pytest
 
 from plas.gateway.compatible.content import MessageBuffer
-from plas.gateway.compatible.responses_request import InputItem, append_item
+from plas.gateway.compatible.responses_items import InputItem, append_item
 from plas.gateway.sampling import Parameters, build_sampling
 from plas.protocol import calls
 from plas.protocol.chat import MAX_PART_COUNT

@@ -10,9 +10,11 @@ import msgspec
 from plas.gateway import native, native_bodies
 from plas.gateway.compatible import chat, messages, models
 from plas.gateway.compatible.errors import select_error_type
-from plas.gateway.compatible.messages_request import InputMessage, MessagesRequest
+from plas.gateway.compatible.messages_items import InputMessage
+from plas.gateway.compatible.messages_request import MessagesRequest
 from plas.gateway.compatible.responses_bodies import Response
-from plas.gateway.compatible.responses_request import InputItem, ResponsesRequest
+from plas.gateway.compatible.responses_items import InputItem
+from plas.gateway.compatible.responses_request import ResponsesRequest
 from plas.gateway.identifiers import ID_PATTERN, MAX_ID_LENGTH
 from plas.gateway.native import CALL_PATH, PROGRAM_PATH
 from plas.gateway.operations.cluster_status import MAX_PROMPT_TOKENS, ClusterStatus

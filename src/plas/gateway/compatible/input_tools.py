@@ -4,7 +4,8 @@ from collections.abc import Sequence
 
 import msgspec
 
-from plas.gateway.compatible.responses_request import ITEM_FORMAT, ResponsesTool
+from plas.gateway.compatible.responses_items import ITEM_FORMAT
+from plas.gateway.compatible.responses_tools import ResponsesTool
 from plas.gateway.errors import decode_json
 from plas.gateway.hashing import EncodedMessage
 

@@ -10,7 +10,7 @@ from itertools import islice
 from plas.gateway.compatible.content import MessageBuffer
 from plas.gateway.compatible.requests import MissingInputError
 from plas.gateway.compatible.responses_chain import ResponseId, decode_item_id
-from plas.gateway.compatible.responses_request import InputItem, append_item
+from plas.gateway.compatible.responses_items import InputItem, append_item
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange, HttpError

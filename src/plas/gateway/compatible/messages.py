@@ -9,13 +9,8 @@ import msgspec
 from plas.gateway.compatible.errors import encode_anthropic_error
 from plas.gateway.compatible.extensions import BodyDecoder
 from plas.gateway.compatible.history import detect_separator, restore_history
-from plas.gateway.compatible.messages_request import (
-    HISTORY_SEARCH,
-    ITEM_FORMAT,
-    InputMessage,
-    MessagesRequest,
-    translate_request,
-)
+from plas.gateway.compatible.messages_items import HISTORY_SEARCH, ITEM_FORMAT, InputMessage
+from plas.gateway.compatible.messages_request import MessagesRequest, translate_request
 from plas.gateway.compatible.rendering import EncodedObject, Renderer, encode_arguments_object
 from plas.gateway.compatible.requests import (
     Api,

@@ -29,17 +29,15 @@ from plas.gateway.compatible.responses_chain import (
     decode_parent,
     describe_preamble,
 )
+from plas.gateway.compatible.responses_items import HISTORY_SEARCH, ITEM_FORMAT, InputItem
 from plas.gateway.compatible.responses_rendering import ResponseRenderer
 from plas.gateway.compatible.responses_request import (
-    HISTORY_SEARCH,
-    ITEM_FORMAT,
-    InputItem,
-    OfferedTool,
     ResponsesRequest,
     ToolCollector,
     collect_tools,
     translate_request,
 )
+from plas.gateway.compatible.responses_tools import OfferedTool
 from plas.gateway.compatible.turns import Conversation
 from plas.gateway.context import Gateway
 from plas.gateway.errors import decode_json

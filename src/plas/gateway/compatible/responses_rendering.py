@@ -37,7 +37,8 @@ from plas.gateway.compatible.responses_chain import (
     build_previous_response_error,
     decode_stored_id,
 )
-from plas.gateway.compatible.responses_request import TOOL_SEARCH, OfferedTool, ResponsesRequest
+from plas.gateway.compatible.responses_request import ResponsesRequest
+from plas.gateway.compatible.responses_tools import TOOL_SEARCH, OfferedTool
 from plas.gateway.http.exchange import HttpError
 from plas.protocol.calls import Admitted, Call
 from plas.protocol.chat import (

@@ -11,13 +11,13 @@ from plas.gateway.compatible.history import detect_separator
 from plas.gateway.compatible.messages_request import MessagesRequest
 from plas.gateway.compatible.responses_chain import decode_schema_6_id
 from plas.gateway.compatible.responses_request import (
-    OfferedTool,
     ResponsesRequest,
     collect_tools,
     iterate_tools,
     select_allowed_tools,
     translate_request,
 )
+from plas.gateway.compatible.responses_tools import OfferedTool
 from plas.gateway.errors import build_request_error
 from plas.gateway.identifiers import CHAT_PATH, MESSAGES_PATH, RESPONSES_PATH
 from plas.gateway.sampling import JsonObject

@@ -5,11 +5,14 @@ Items are also hashed as bytes, so they are reverted after decoding, and not in 
 
 from functools import partial
 
-from plas.gateway.compatible import messages_request, responses_request
+from plas.gateway.compatible import (
+    messages_items,
+    responses_items,
+)
 from plas.gateway.compatible.content import MessageBuffer
-from plas.gateway.compatible.messages_request import Block, InputMessage
+from plas.gateway.compatible.messages_items import Block, InputMessage
 from plas.gateway.compatible.requests import ItemAppender
-from plas.gateway.compatible.responses_request import InputItem
+from plas.gateway.compatible.responses_items import InputItem
 from plas.gateway.identifiers import MESSAGES_PATH
 
 
@@ -21,7 +24,7 @@ def build_appender(path: str, version: int, append_input: ItemAppender) -> ItemA
 
 
 def _append_message(version: int, messages: MessageBuffer, message: InputMessage) -> None:
-    append_item = messages_request.ITEM_FORMAT.append_item
+    append_item = messages_items.ITEM_FORMAT.append_item
     if version <= 4:
         message.clear_at = message.output_config = None
         _revert_blocks(version, message)
@@ -45,7 +48,7 @@ def _revert_blocks(version: int, parent: InputMessage | Block) -> None:
         if block.type == "tool_result":
             block.id = None
         elif block.type == "tool_reference" or (block.tool and not block.tool.definition):
-            blocks[index] = Block("text", messages_request.describe_tool_reference(block))
+            blocks[index] = Block("text", messages_items.describe_tool_reference(block))
         if version == 1:
             block.is_error = block.title = block.context = block.citations = None
         _revert_blocks(version, block)  # A tool result has blocks too.
@@ -63,10 +66,10 @@ def _append_input(
         return
     if item.type == "message":  # It never extended the preceding output.
         new_messages = MessageBuffer()
-        responses_request.append_item(new_messages, item)
+        responses_items.append_item(new_messages, item)
         messages.extend(new_messages)
     elif item.type != "reasoning":
-        responses_request.append_item(messages, item)
+        responses_items.append_item(messages, item)
 
 
 def _revert_input(version: int, item: InputItem) -> None:

@@ -6,7 +6,7 @@ from functools import partial
 from plas.gateway.compatible.content import MessageBuffer
 from plas.gateway.compatible.item_references import ItemReferences, append_unresolved_item
 from plas.gateway.compatible.programs import SESSION_HEADERS, select_root
-from plas.gateway.compatible.responses_request import InputItem, append_item
+from plas.gateway.compatible.responses_items import InputItem, append_item
 from plas.gateway.compatible.sender import CompletionSender
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.identifiers import CHAT_PATH, RESPONSES_PATH, is_valid_id

@@ -12,7 +12,7 @@ from functools import partial
 
 import msgspec
 
-from plas.gateway.compatible import chat, messages, messages_request, responses
+from plas.gateway.compatible import chat, messages, messages_items, responses
 from plas.gateway.compatible.item_references import ItemReferences
 from plas.gateway.compatible.requests import CompletionRequest
 from plas.gateway.compatible.responses_chain import RESPONSE_ID_PREFIX, ResponseId
@@ -57,7 +57,7 @@ def translate_completion(
     references = references or ItemReferences(sender.gateway, sender.exchange)
     append_item = build_appender(path, version, references.append_item)
     if path == MESSAGES_PATH:
-        item_format = replace(messages_request.ITEM_FORMAT, append_item=append_item)
+        item_format = replace(messages_items.ITEM_FORMAT, append_item=append_item)
         decode = partial(messages.decode_request, item_format=item_format)
     elif path == RESPONSES_PATH:
         collect = collect_tools if version > 4 else partial(collect_legacy_tools, version)
