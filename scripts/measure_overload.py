@@ -11,11 +11,12 @@ import itertools
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 
+from plas.bench.metadata import ScoringWindow
 from plas.bench.scenarios.generator import GeneratedWorkload
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.shard import ShardSimulation, SimulationResult
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample
-from plas.bench.workload import ScoringWindow, WorkloadProgram
+from plas.bench.workload import WorkloadProgram
 from plas.deploy.topology import count_usable_cores
 from plas.protocol.settings import PolicySettings, TenantSettings
 

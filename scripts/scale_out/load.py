@@ -14,12 +14,13 @@ import msgspec
 from plas.bench.live.replay import run_replay
 from plas.bench.live.replay_worker import ReplayJob
 from plas.bench.live.target import Target, probe_target
+from plas.bench.metadata import WorkloadMetadata
 from plas.bench.outcomes import ProgramOutcome
 from plas.bench.report import SHORT_PROGRAM_MAX_CALLS
 from plas.bench.scenarios.generator import REFERENCE_LOAD, GeneratedWorkload
 from plas.bench.simulator.fleet import simulate_fleet
 from plas.bench.simulator.settings import build_default_settings
-from plas.bench.workload import WorkloadMetadata, WorkloadProgram, write_workload
+from plas.bench.workload import WorkloadProgram, write_workload
 from scripts.scale_out.fleet import Fleet, derive_key
 
 APIS = ("native", "chat")

@@ -58,11 +58,6 @@ def test_idle_fleet_has_a_slowdown_of_one_at_any_speed(tmp_path, speed):
     assert report["short_p99_slowdown"] == pytest.approx(1, rel=0.1)
 
 
-def test_program_in_two_models_keeps_all_calls():
-    calls = [build_call(index, 100, model=model) for index in range(3) for model in "ab"]
-    assert [len(program.calls) for program in convert_recording(calls)] == [3, 3]
-
-
 @settings(derandomize=True, deadline=None, max_examples=200)
 @given(st.data())
 def test_converted_prompts_have_the_recorded_sizes(tmp_path_factory, data):
@@ -98,7 +93,7 @@ def test_prompt_that_drops_earlier_text_stays_cached(tmp_path, dropped_text):
 def test_recording_keeps_a_long_context_and_a_tiered_cache(tmp_path):
     calls = [build_call(0, 300_000)]
     engine = EngineSpec(0, "e", 1_200_000, host_tier=HOST_TIER_PRESETS["tiered-cache-slow"])
-    write_workload(tmp_path / "w", convert_recording(calls), describe_fleet([engine], calls))
+    write_workload(tmp_path / "w", convert_recording(calls), describe_fleet({"": [engine]}, calls))
     run_command("simulate", tmp_path / "w", "--report", tmp_path / "r")
     report = json.loads((tmp_path / "r").read_text())
     assert report["unfinished_count"] == 0
@@ -214,5 +209,5 @@ def test_replay_reports_what_simulate_reports(start_cluster, tmp_path):
 
 def test_smaller_fleet_has_the_recorded_mix_of_speeds():
     engines = [EngineSpec(0, "e", 1000, speed=speed) for speed in [1.5] * 4 + [0.5] * 4]
-    speeds = describe_fleet(engines, [build_call(0, 10)]).engine_speeds
+    speeds = describe_fleet({"": engines}, [build_call(0, 10)]).engine_speeds
     assert [sum(speeds[:count]) for count in (2, 4, 6, 8)] == [2, 4, 6, 8]

@@ -3,10 +3,10 @@ import math
 
 import pytest
 
+from plas.bench.metadata import ScoringWindow
 from plas.bench.outcomes import ProgramOutcome, write_outcomes
 from plas.bench.report import build_report, compute_percentiles, write_report
 from plas.bench.report_text import format_report
-from plas.bench.workload import ScoringWindow
 
 
 def build_outcome(arrival_s, slowdown, call_count=5, tenant="t", **fields):

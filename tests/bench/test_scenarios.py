@@ -4,12 +4,13 @@ import msgspec
 import numpy as np
 import pytest
 
+from plas.bench.metadata import ScoringWindow
 from plas.bench.outcomes import compute_program_cost
 from plas.bench.scenarios.catalog import SCENARIOS
 from plas.bench.scenarios.generator import GeneratedWorkload
 from plas.bench.simulator.settings import build_default_settings
 from plas.bench.simulator.shard import ShardSimulation
-from plas.bench.workload import ScoringWindow, read_workload, write_workload
+from plas.bench.workload import read_workload, write_workload
 from plas.protocol.settings import PolicySettings
 from plas.runtime.config import ConfigError
 

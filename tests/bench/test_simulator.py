@@ -3,11 +3,12 @@ import json
 import msgspec
 import pytest
 
+from plas.bench.metadata import ScoringWindow
 from plas.bench.report import build_report
 from plas.bench.scenarios.generator import GeneratedWorkload
 from plas.bench.simulator.fleet import simulate_fleet
 from plas.bench.simulator.settings import EngineFailure, SimulationSettings
-from plas.bench.workload import ScoringWindow, WorkloadCall, WorkloadProgram, write_workload
+from plas.bench.workload import WorkloadCall, WorkloadProgram, write_workload
 from plas.cli.main import main
 from plas.deploy.policies import POLICY_NAMES
 from plas.protocol.settings import Limits, PolicySettings

@@ -9,8 +9,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from plas.bench.metadata import ScoringWindow
 from plas.bench.outcomes import compute_program_cost
-from plas.bench.workload import ScoringWindow, read_workload, scan_workload
+from plas.bench.workload import read_workload, scan_workload
 from plas.cli.main import main
 
 
@@ -208,7 +209,7 @@ def test_import_keeps_the_engines_of_a_recording(tmp_path, capsys):
     )
     metadata = scan_workload(tmp_path / "workload.jsonl").metadata
     assert (metadata.cost_model.step_overhead_s, metadata.cache_tokens) == (0.05, 9000)
-    service_s = sum(compute_program_cost(item, metadata.cost_model).service_s for item in programs)
+    service_s = sum(compute_program_cost(item, metadata).service_s for item in programs)
     assert service_s == pytest.approx(25, rel=0.05)
     write_program(tmp_path / "b.jsonl", 20, metadata={"cache_tokens": 5000})
     assert main(["workload", "import", str(tmp_path / "a.jsonl"), str(tmp_path / "b.jsonl")]) == 2

@@ -5,14 +5,9 @@ import subprocess
 import msgspec
 import pytest
 
+from plas.bench.metadata import ScoringWindow, WorkloadMetadata
 from plas.bench.outcomes import compute_program_cost
-from plas.bench.workload import (
-    ScoringWindow,
-    WorkloadMetadata,
-    read_workload,
-    scan_workload,
-    write_workload,
-)
+from plas.bench.workload import read_workload, scan_workload, write_workload
 from plas.cli.main import main
 from plas.runtime.children import PLAS_COMMAND
 from plas.runtime.config import ConfigError

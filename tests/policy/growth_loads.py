@@ -3,10 +3,11 @@
 import heapq
 import random
 
+from plas.bench.metadata import ScoringWindow
 from plas.bench.scenarios.generator import GeneratedWorkload
 from plas.bench.simulator.fleet import simulate_fleet
 from plas.bench.simulator.settings import SimulationSettings
-from plas.bench.workload import ScoringWindow, WorkloadCall, WorkloadProgram, write_workload
+from plas.bench.workload import WorkloadCall, WorkloadProgram, write_workload
 from plas.protocol.settings import Limits, PolicySettings
 
 BACKGROUND_WARM_UP_S = 300

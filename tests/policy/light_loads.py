@@ -1,8 +1,9 @@
 """Loads far below capacity, in which a few programs grow among many that make one call."""
 
+from plas.bench.metadata import ScoringWindow
 from plas.bench.simulator.fleet import simulate_fleet
 from plas.bench.simulator.settings import SimulationSettings
-from plas.bench.workload import ScoringWindow, WorkloadCall, WorkloadProgram, write_workload
+from plas.bench.workload import WorkloadCall, WorkloadProgram, write_workload
 from tests.policy.growth_loads import POLICY
 
 DURATION_S = 600

@@ -3,9 +3,10 @@
 import random
 from collections import Counter
 
+from plas.bench.metadata import ScoringWindow
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.shard import ShardSimulation
-from plas.bench.workload import ScoringWindow, WorkloadCall, WorkloadProgram, write_workload
+from plas.bench.workload import WorkloadCall, WorkloadProgram, write_workload
 from plas.protocol.settings import TenantSettings
 
 WARM_UP_S = 900

@@ -3,11 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from plas.bench.metadata import ScoringWindow
 from plas.bench.report import build_report
 from plas.bench.scenarios.generator import GeneratedWorkload
 from plas.bench.simulator.settings import SimulationSettings, build_default_settings
 from plas.bench.simulator.shard import ShardSimulation
-from plas.bench.workload import ScoringWindow, WorkloadCall, WorkloadProgram, write_workload
+from plas.bench.workload import WorkloadCall, WorkloadProgram, write_workload
 from plas.protocol.settings import PolicySettings, TenantSettings
 from tests.policy.growth_loads import POLICY
 

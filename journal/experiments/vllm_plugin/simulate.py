@@ -9,11 +9,11 @@ from unittest import mock
 
 from msgspec.structs import replace
 
+from plas.bench.metadata import ScoringWindow
 from plas.bench.report import build_report
 from plas.bench.simulator import engines
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.shard import ShardSimulation
-from plas.bench.workload import ScoringWindow
 from plas.engine.simulated.engine import SimulatedEngine
 from plas.protocol.cost_model import DEFAULT_COST_MODEL, CostModel
 

@@ -82,6 +82,8 @@ class Submitted(CallEvent):
 
     depends_on: tuple[str, ...] = ()
     """Includes the parent."""
+    model: str = ""
+    """The requested name, which can be an alias."""
 
 
 class Pending(CallEvent):
@@ -101,6 +103,8 @@ class Result(CallEvent):
     """0 if the API does not report it."""
     prompt_tokens: int = 0
     """Bounds the grant of a lost attempt. One result of a call needs it."""
+    model: str = ""
+    """The model that has run the call. Empty if the API does not report it."""
 
 
 class Streamed(CallEvent):

@@ -10,8 +10,8 @@ import msgspec
 import numpy as np
 
 from plas.bench.files import write_json_output
+from plas.bench.metadata import ScoringWindow
 from plas.bench.outcomes import ProgramOutcome
-from plas.bench.workload import ScoringWindow
 
 SHORT_PROGRAM_MAX_CALLS = 20
 LONG_PROGRAM_MIN_CALLS = 100

@@ -19,6 +19,11 @@ def format_number(value: float | None) -> str:
     return f"{value:,.{2 if value < 10 else 1 if value < 100 else 0}f}"
 
 
+def format_engine_counts(model_engine_counts: dict[str, int]) -> str:
+    """Return the value of `plas simulate --model-engines`."""
+    return ",".join(f"{model}={count}" for model, count in model_engine_counts.items())
+
+
 def format_table(rows: Sequence[Sequence[str]]) -> str:
     """Align the columns of `rows`, to the left."""
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]

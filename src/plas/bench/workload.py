@@ -1,68 +1,18 @@
 """The workload file: JSON Lines, one program per line, sorted by `arrival_s`."""
 
-import statistics
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
-from xxhash import xxh3_64_hexdigest
 
 from plas.bench.files import open_output_file, read_json_lines
-from plas.protocol.cost_model import DEFAULT_COST_MODEL, ENGINE_PRESETS, CostModel
-from plas.protocol.settings import PositiveFloat, PositiveInt
+from plas.bench.metadata import Identifier, Seconds, WorkloadMetadata
 from plas.runtime.config import ConfigError
 
-# Control characters are excluded because they separate the parts of a program's key.
-Identifier = Annotated[str, msgspec.Meta(min_length=1, pattern=r"\A[^\x00-\x1f\x7f]*\Z")]
-Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
 TokenCount = Annotated[int, msgspec.Meta(ge=0, le=100_000_000)]
-EnginePreset = Annotated[str, msgspec.Meta(pattern=rf"\A({'|'.join(ENGINE_PRESETS)})\Z")]
 MAX_ARRIVAL_S = 1e9
-
-
-class ScoringWindow(msgspec.Struct, frozen=True):
-    """Programs with `start_s <= arrival_s < end_s` are scored. None means no limit."""
-
-    start_s: Seconds = 0.0
-    end_s: Seconds | None = None
-    stop_s: Seconds | None = None
-    """When the run stops. A program that has not finished by then counts as infinitely slow."""
-
-    def contains(self, arrival_s: float) -> bool:
-        return self.start_s <= arrival_s and (self.end_s is None or arrival_s < self.end_s)
-
-
-class WorkloadMetadata(msgspec.Struct, frozen=True, omit_defaults=True):
-    """How a file was generated. It supplies the defaults of `simulate` and `replay`."""
-
-    scenario: str = ""
-    seed: int | None = None
-    load: PositiveFloat | None = None
-    engine_count: PositiveInt | None = None
-    engine_speeds: tuple[PositiveFloat, ...] = ()
-    scoring: ScoringWindow = ScoringWindow()
-    cost_model: CostModel = DEFAULT_COST_MODEL
-    cache_tokens: PositiveInt | None = None
-    max_num_seqs: PositiveInt | None = None
-    """This field and the two before it describe the engines of a recording."""
-    probe_tenant: str | None = None
-    """The tenant that the report compares with all other tenants."""
-    calls_per_program_id: PositiveInt | None = None
-    """In a simulation, each program of `probe_tenant` takes a new ID after this many calls."""
-    engine_preset: EnginePreset | None = None
-    context_tokens: PositiveInt | None = None
-    """A recording sets the last two fields if it has a host tier or exceeds the default context."""
-    source_digest: str = ""
-    """Of the inputs and options that no other field states, so that only seeds share a row."""
-
-
-def compute_mean_speed(engine_speeds: Sequence[float]) -> float:
-    return statistics.fmean(engine_speeds or (1.0,))
-
-
-def compute_source_digest(*sources: object) -> str:
-    return xxh3_64_hexdigest(msgspec.msgpack.encode(sources))
 
 
 class PrefixPart(msgspec.Struct, frozen=True, gc=False):
@@ -83,7 +33,8 @@ class WorkloadCall(msgspec.Struct, gc=False, omit_defaults=True):
     prefix: tuple[PrefixPart, ...] | None = None
     """Replaces the program's prefix for this call, which must have no `parent`."""
     cold_prefix_tokens: int = 0
-    """The tokens of the parts of `prefix` that no earlier call has used. Files do not store it."""
+    """The prefix tokens that no earlier call has used in `model`. Files do not store it."""
+    model: Identifier | None = None
 
 
 class WorkloadProgram(msgspec.Struct, gc=False, omit_defaults=True):
@@ -96,7 +47,7 @@ class WorkloadProgram(msgspec.Struct, gc=False, omit_defaults=True):
     metadata: WorkloadMetadata | None = None
     """Optional, and read from the first program of a file only."""
     cold_prefix_tokens: int = 0
-    """The tokens of the prefix parts that no earlier program has used. Files do not store it."""
+    """The same as for a call, of `prefix` in the first call's model."""
 
     def get_call_prefix(self, call: WorkloadCall) -> tuple[PrefixPart, ...]:
         """Return the text with which the prompt of a `call` without a parent starts."""
@@ -104,8 +55,11 @@ class WorkloadProgram(msgspec.Struct, gc=False, omit_defaults=True):
 
 
 class _CallHeader(msgspec.Struct, gc=False):
+    call_id: str
+    parent: str | None
     prefix: tuple[PrefixPart, ...] | None = None
     cold_prefix_tokens: int = 0
+    model: str | None = None
 
 
 class _ProgramHeader(msgspec.Struct, gc=False):
@@ -115,29 +69,39 @@ class _ProgramHeader(msgspec.Struct, gc=False):
     tenant: str
     prefix: tuple[PrefixPart, ...]
     calls: list[_CallHeader]
+    metadata: WorkloadMetadata | None = None
     cold_prefix_tokens: int = 0
 
 
 class PrefixHistory:
-    """The prefix parts that the programs of a workload have used so far."""
+    """The prefix parts that the programs of a workload have used so far, in each model."""
 
     def __init__(self) -> None:
         self._tokens_by_id: dict[str, int] = {}
+        self._used_ids: defaultdict[str | None, set[str]] = defaultdict(set)
 
     def add_program(self, program: WorkloadProgram | _ProgramHeader) -> None:
         """Record the next `program` of the workload, and set its and its calls' cold tokens."""
-        program.cold_prefix_tokens = self._add_prefix(program.prefix)
+        model = program.calls[0].model if program.calls else None
+        program.cold_prefix_tokens = self._add_prefix(program.prefix, model)
+        prefixes: dict[str | None, tuple[PrefixPart, ...]] = {}
+        has_switched = False
         for call in program.calls:
-            call.cold_prefix_tokens = self._add_prefix(call.prefix) if call.prefix else 0
+            prefix = prefixes.get(call.parent, program.prefix)
+            prefix = prefixes[call.call_id] = prefix if call.prefix is None else call.prefix
+            has_switched |= call.model != model
+            is_known = not (call.prefix or has_switched)
+            call.cold_prefix_tokens = 0 if is_known else self._add_prefix(prefix, call.model)
 
-    def _add_prefix(self, prefix: tuple[PrefixPart, ...]) -> int:
-        cold_tokens = 0
+    def _add_prefix(self, prefix: tuple[PrefixPart, ...], model: str | None) -> int:
+        used_ids, cold_tokens = self._used_ids[model], 0
         for part in prefix:
-            earlier_tokens = self._tokens_by_id.get(part.id)
-            if earlier_tokens is None:
-                self._tokens_by_id[part.id] = part.tokens
+            if part.id not in used_ids:
+                used_ids.add(part.id)
                 cold_tokens += part.tokens
-            elif earlier_tokens != part.tokens:
+            if (
+                earlier_tokens := self._tokens_by_id.setdefault(part.id, part.tokens)
+            ) != part.tokens:
                 raise ConfigError(
                     f"prefix {part.id!r} has {part.tokens} tokens here and {earlier_tokens} earlier"
                 )
@@ -210,23 +174,51 @@ class _FileValidator:
         validate_calls(program)
 
 
+class ModelResolver:
+    """Gives the calls without a `model` the default, and rejects models that have no engines."""
+
+    def __init__(self, default_model: str | None = None) -> None:
+        self._default_model = default_model
+        self._engine_counts: dict[str, int] | None = None
+
+    def resolve_models(self, program: WorkloadProgram | _ProgramHeader) -> None:
+        if (counts := self._engine_counts) is None:
+            counts = program.metadata.model_engine_counts if program.metadata else {}
+            self._engine_counts = counts
+        default_model = self._default_model or next(iter(counts), None)
+        for call in program.calls if default_model else ():
+            if call.model is None:
+                call.model = default_model
+            elif counts and call.model not in counts:
+                raise ConfigError(
+                    f"the model {call.model!r} of call {call.call_id!r} has no engines; "
+                    f"metadata.model_engine_counts has only {list(counts)}"
+                )
+
+
 def read_workload(
-    path: Path, is_selected: Callable[[str, str], bool] | None = None
+    path: Path,
+    is_selected: Callable[[str, str], bool] | None = None,
+    default_model: str | None = None,
 ) -> Iterator[WorkloadProgram]:
     """Yield the file's programs as a stream. A `ConfigError` names the line and the cause.
 
     A program for which `is_selected(tenant, program_id)` is false is skipped without validation.
+    A call without a model gets `default_model`, or else the first of `model_engine_counts`.
     """
     validator, prefix_history = _FileValidator(), PrefixHistory()
+    resolver = ModelResolver(default_model)
 
     def decode_program(line: bytes) -> WorkloadProgram | None:
         if is_selected is not None:
             header = _header_decoder.decode(line)
             if not is_selected(header.tenant, header.program_id):
+                resolver.resolve_models(header)
                 prefix_history.add_program(header)
                 return None
         program = _decoder.decode(line)
         validator.validate_program(program)
+        resolver.resolve_models(program)
         prefix_history.add_program(program)
         return program
 
@@ -244,11 +236,14 @@ class WorkloadSummary(msgspec.Struct):
     program_count: int = 0
     call_count: int = 0
     last_arrival_s: float = 0.0
+    models: set[str | None] = set()
+    """None stands for calls without a model."""
 
     def add_program(self, program: WorkloadProgram) -> None:
         self.program_count += 1
         self.call_count += len(program.calls)
         self.last_arrival_s = program.arrival_s
+        self.models.update([call.model for call in program.calls])
 
 
 def read_metadata(path: Path) -> WorkloadMetadata:
@@ -257,10 +252,10 @@ def read_metadata(path: Path) -> WorkloadMetadata:
     return next(read_workload(path)).metadata or WorkloadMetadata()
 
 
-def scan_workload(path: Path) -> WorkloadSummary:
+def scan_workload(path: Path, default_model: str | None = None) -> WorkloadSummary:
     """Validate the whole file, so that a broken line is reported before a run starts."""
     summary = WorkloadSummary(read_metadata(path))
-    for program in read_workload(path):
+    for program in read_workload(path, None, default_model):
         summary.add_program(program)
     return summary
 
@@ -274,7 +269,9 @@ def write_workload(
     with open_output_file(path) as file:
         for program in programs:
             calls = [
-                msgspec.structs.replace(call, cold_prefix_tokens=0) if call.prefix else call
+                msgspec.structs.replace(call, cold_prefix_tokens=0)
+                if call.cold_prefix_tokens
+                else call
                 for call in program.calls
             ]
             program = msgspec.structs.replace(program, calls=calls, cold_prefix_tokens=0)

@@ -9,12 +9,13 @@ import time
 from pathlib import Path
 
 from plas.bench.files import open_output_file, write_json_output
-from plas.bench.planning.scores import format_scores, plot_scores
+from plas.bench.planning.scores import find_smallest_fleet, format_scores, plot_scores
 from plas.bench.planning.search import FleetSearch
 from plas.bench.workload import read_metadata
 from plas.cli.options import parse_output_path, parse_positive_float, parse_positive_int
 from plas.cli.simulation_options import add_simulation_arguments, build_simulation_settings
 from plas.deploy.topology import count_usable_cores
+from plas.protocol.engines import SIMULATED_MODEL
 from plas.runtime.config import ConfigError
 
 
@@ -50,7 +51,8 @@ def run(arguments: argparse.Namespace) -> int:
     if max_slowdown <= 1:
         raise ConfigError(f"--slowdown must exceed 1, got {max_slowdown:g}")
     metadata = read_metadata(arguments.file)
-    settings = build_simulation_settings(arguments, metadata, engine_count=1)
+    # The search chooses the engines of each model.
+    settings = build_simulation_settings(arguments, metadata, 1, {SIMULATED_MODEL: 1})
     started_at = time.monotonic()
 
     def log_progress(message: str) -> None:
@@ -58,15 +60,17 @@ def run(arguments: argparse.Namespace) -> int:
 
     search = FleetSearch(arguments.file, settings, max_slowdown, arguments.workers, log_progress)
     scores = sorted(search.run(), key=lambda score: score.engine_count)
-    best = next((score for score in scores if score.meets_target(max_slowdown)), None)
+    best = find_smallest_fleet(scores, max_slowdown)
     print(format_scores(scores), end="\n\n")
     if best is None:
         print(f"No fleet of up to {scores[-1].engine_count} engines meets the target.")
     else:
-        print(f"Engines needed for a p99 slowdown of at most {max_slowdown:g}: {best.engine_count}")
+        engines = best.describe_engines()
+        print(f"Engines needed for a p99 slowdown of at most {max_slowdown:g}: {engines}")
     if arguments.report:
         report = {
             "engine_count": best.engine_count if best else None,
+            "model_engine_counts": best.model_engine_counts if best else None,
             "max_slowdown": max_slowdown,
             "fleets": scores,
             "policy": settings.policy,

@@ -1,7 +1,7 @@
 """Record a running fleet's traffic as a workload file, without any text.
 
-The file has the tenants, times, dependencies and token counts of the completed calls, and the cost
-model of the fleet's engines. SIGINT or SIGTERM ends the recording early and writes the file.
+The file has the tenants, times, dependencies, models and token counts of the completed calls, and
+the engines' cost models. SIGINT or SIGTERM ends the recording early and writes the file.
 """
 
 import argparse
@@ -14,8 +14,9 @@ import httpx
 import msgspec
 
 from plas.bench.files import STANDARD_OUTPUT
+from plas.bench.metadata import EngineProfile, WorkloadMetadata
 from plas.bench.traces.recording import convert_recording
-from plas.bench.workload import WorkloadMetadata, write_workload
+from plas.bench.workload import write_workload
 from plas.cli.gateway_options import add_gateway_arguments, connect_to_gateway
 from plas.cli.options import parse_output_path, parse_positive_float
 from plas.deploy.launcher import watch_for_stop
@@ -53,8 +54,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 class Recorder:
     def __init__(self, client: httpx.Client, url: str) -> None:
         self.calls: list[RecordedCall] = []
-        self.engines: list[EngineSpec] = []
-        """The engines of the last poll that found any."""
+        self.engines: dict[str, list[EngineSpec]] = {}
+        """By model, the engines of the last poll that found any."""
         self.gap_counts: Counter[str] = Counter()
         """By the description of each way in which the recording is incomplete."""
         self._client = client
@@ -66,12 +67,14 @@ class Recorder:
         """Fetch the calls that have completed since the last poll. Raises `httpx.HTTPError`."""
         request = msgspec.json.encode(RecordingRequest(list(self._offsets.items())))
         body = self._client.post(self._url, content=request).raise_for_status().content
-        engines = []
+        engines: dict[str, list[EngineSpec]] = {}
         for shard, stats in msgspec.msgpack.decode(body, type=RecordingResponse).shards:
             if stats is not None:
                 self._add_calls(shard, stats)
-                engines += [engine.spec for engine in stats.engines if engine.state == "serving"]
-        self.engines = engines or self.engines
+                for engine in stats.engines:
+                    if engine.state == "serving":
+                        engines.setdefault(engine.spec.model, []).append(engine.spec)
+        self.engines |= engines
 
     def _add_calls(self, shard: ShardAddress, stats: ShardStats) -> None:
         recorded, previous = stats.recorded_calls, self._last_stats.get(shard, stats)
@@ -101,23 +104,39 @@ def _interleave_speeds(speeds: list[float]) -> tuple[float, ...]:
     return tuple(ordered)
 
 
-def describe_fleet(engines: list[EngineSpec], calls: list[RecordedCall]) -> WorkloadMetadata:
-    """Return metadata with the median of each property that the engines have reported."""
+def _describe_engines(engines: list[EngineSpec]) -> EngineProfile:
+    """Return the median of each property that the engines have reported."""
     coefficients = zip(*(msgspec.structs.astuple(spec.cost_model) for spec in engines), strict=True)
     speeds = _interleave_speeds([spec.speed for spec in engines])
     [(host_tier, _)] = Counter(spec.host_tier for spec in engines).most_common(1)
     presets = (name for name, tier in HOST_TIER_PRESETS.items() if tier == host_tier)
-    context_tokens = max(call.prompt_tokens + max(1, call.output_tokens) for call in calls)
-    return WorkloadMetadata(
-        scenario="recorded",
-        engine_count=len(engines),
+    return EngineProfile(
         engine_speeds=() if set(speeds) == {1.0} else speeds,
         cost_model=CostModel(*map(statistics.median_low, coefficients)),
         cache_tokens=statistics.median_low(spec.cache_tokens for spec in engines),
         max_num_seqs=statistics.median_low(spec.max_num_seqs for spec in engines),
         engine_preset=next(presets, None),
+    )
+
+
+def describe_fleet(
+    engines: dict[str, list[EngineSpec]], calls: list[RecordedCall]
+) -> WorkloadMetadata:
+    """Describe the `engines` of each model that has calls."""
+    context_tokens = max(call.prompt_tokens + max(1, call.output_tokens) for call in calls)
+    models = [model for model, _ in Counter(call.model for call in calls).most_common()]
+    # A model can have lost its engines between its last call and the next poll.
+    counts = {model: len(engines.get(model, ())) or 1 for model in models}
+    profiles = {model: _describe_engines(engines[model]) for model in models if model in engines}
+    metadata = WorkloadMetadata(
+        scenario="recorded",
+        engine_count=sum(counts.values()),
         context_tokens=context_tokens if context_tokens > Limits().context_tokens else None,
     )
+    if len(models) > 1:
+        return msgspec.structs.replace(metadata, model_engine_counts=counts, model_engines=profiles)
+    profile = profiles.get(models[0], EngineProfile())
+    return msgspec.structs.replace(metadata, **msgspec.structs.asdict(profile))
 
 
 def run(arguments: argparse.Namespace) -> int:
@@ -134,8 +153,6 @@ def run(arguments: argparse.Namespace) -> int:
         print(f"warning: {count:,} {description}", file=sys.stderr)
     if not (recorder.calls and recorder.engines):
         raise ConfigError(f"no call completed on {url} during the recording")
-    if len(models := {call.model for call in recorder.calls}) > 1:
-        print(f"warning: the file treats the models {sorted(models)} as one", file=sys.stderr)
     metadata = describe_fleet(recorder.engines, recorder.calls)
     summary = write_workload(arguments.output, convert_recording(recorder.calls), metadata)
     print(

@@ -75,7 +75,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="with --api chat --no-finish, omit X-Session-Id too, as the OpenAI SDK does",
     )
     parser.add_argument(
-        "--model", help="model name of the calls (default: none, or `simulated` with --api chat)"
+        "--model",
+        help="model name of the calls that have none (default: the first of the file's "
+        "model_engine_counts, else none, or `simulated` with --api chat)",
     )
     parser.add_argument("--api-key", metavar="KEY", help="default: $PLAS_API_KEY")
     parser.add_argument(
@@ -170,19 +172,18 @@ def run(arguments: argparse.Namespace) -> int:
     target = msgspec.structs.replace(
         build_target(arguments),
         urls=arguments.url,
-        model=arguments.model,
         api_key=arguments.api_key or os.environ.get("PLAS_API_KEY"),
         retry_timeout_s=arguments.retry_timeout_s,
         finishes_programs=not arguments.no_finish,
         id_headers=_select_id_headers(arguments),
     )
-    summary = scan_workload(arguments.file)
+    summary = scan_workload(arguments.file, arguments.model)
     scoring = build_scoring_window(arguments, summary.metadata.scoring)
     share_index, share_count = arguments.partition
     first_program = next(itertools.islice(read_workload(arguments.file), share_index, None), None)
     if first_program is None:
         raise ConfigError(f"partition {share_index} of {summary.program_count} programs is empty")
-    target = probe_target(target)
+    target = probe_target(target, sorted(filter(None, summary.models)))
     id_suffix = arguments.id_suffix
     if id_suffix is None and (id_suffix := choose_id_suffix(target, first_program)):
         print(f"the cluster has run this file, so program IDs end in {id_suffix}", file=sys.stderr)
@@ -199,6 +200,7 @@ def run(arguments: argparse.Namespace) -> int:
         retries_rejections=not arguments.drop_refused,
         checks_token_counts=not arguments.real_model,
         metadata=summary.metadata,
+        default_model=arguments.model,
     )
     call_count = summary.call_count // share_count
     result = run_replay(job, arguments.workers, call_count, arguments.start_at)

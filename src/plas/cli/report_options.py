@@ -6,10 +6,10 @@ from typing import Any
 
 import msgspec
 
+from plas.bench.metadata import ScoringWindow
 from plas.bench.outcomes import ProgramOutcome, write_outcomes
 from plas.bench.report import build_report, write_report
 from plas.bench.report_text import format_report
-from plas.bench.workload import ScoringWindow
 from plas.cli.options import parse_non_negative_float, parse_output_path
 from plas.runtime.config import ConfigError
 

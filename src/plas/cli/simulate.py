@@ -7,24 +7,35 @@ from pathlib import Path
 import msgspec
 from tqdm import tqdm
 
+from plas.bench.report_text import format_engine_counts
 from plas.bench.simulator.fleet import describe_simulation, simulate_fleet
-from plas.bench.simulator.settings import EngineFailure
-from plas.bench.workload import scan_workload
+from plas.bench.simulator.settings import EngineFailure, find_model_weights
+from plas.bench.workload import WorkloadSummary, scan_workload
 from plas.cli import options
 from plas.cli.report_options import add_report_arguments, build_scoring_window, publish_report
 from plas.cli.simulation_options import add_simulation_arguments, build_simulation_settings
 from plas.deploy.topology import count_usable_cores
+from plas.protocol.engines import SIMULATED_MODEL
 from plas.runtime.config import ConfigError
 from plas.runtime.garbage_collection import configure_garbage_collector
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("file", type=Path, metavar="FILE", help="the workload file")
-    parser.add_argument(
+    size = parser.add_mutually_exclusive_group()
+    size.add_argument(
         "--engines",
         type=options.parse_positive_int,
         metavar="N",
-        help="number of engines (default: as the file was generated)",
+        help="number of engines, which the models share in the file's proportion "
+        "(default: as the file was generated)",
+    )
+    size.add_argument(
+        "--model-engines",
+        type=_parse_model_engines,
+        default={},
+        metavar="MODEL=N,...",
+        help="number of engines of each model",
     )
     add_simulation_arguments(parser)
     parser.add_argument(
@@ -65,6 +76,34 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_report_arguments(parser)
 
 
+def _parse_model_engines(text: str) -> dict[str, int]:
+    counts = {}
+    for item in text.split(","):
+        model, _, count = item.rpartition("=")
+        if not model or model in counts or not count.isdecimal() or not int(count):
+            raise argparse.ArgumentTypeError(
+                f"expected MODEL=N with N at least 1, once per model, got {item!r}"
+            )
+        counts[model] = int(count)
+    return counts
+
+
+def _select_model_weights(
+    arguments: argparse.Namespace, summary: WorkloadSummary
+) -> dict[str, float]:
+    if not (counts := arguments.model_engines):
+        return find_model_weights(arguments.file, summary)
+    used_models = {model or SIMULATED_MODEL for model in summary.models}
+    if missing := used_models - counts.keys():
+        raise ConfigError(f"--model-engines gives the model {min(missing)!r} no engines")
+    if unknown := counts.keys() - used_models - summary.metadata.model_engine_counts.keys():
+        raise ConfigError(
+            f"--model-engines has the unknown model {min(unknown)!r}; "
+            f"the workload uses {sorted(used_models)}"
+        )
+    return dict(counts)
+
+
 def _parse_engine_failure(text: str) -> EngineFailure:
     fields = text.split(":")
     if len(fields) != 3:
@@ -79,8 +118,10 @@ def _parse_engine_failure(text: str) -> EngineFailure:
 def run(arguments: argparse.Namespace) -> int:
     summary = scan_workload(arguments.file)
     metadata = summary.metadata
-    engine_count = arguments.engines or metadata.engine_count or options.DEFAULT_ENGINE_COUNT
-    defaults = build_simulation_settings(arguments, metadata, engine_count)
+    engine_count = arguments.engines or sum(arguments.model_engines.values())
+    engine_count = engine_count or metadata.get_engine_count() or options.DEFAULT_ENGINE_COUNT
+    weights = _select_model_weights(arguments, summary)
+    defaults = build_simulation_settings(arguments, metadata, engine_count, weights)
     settings = msgspec.structs.replace(
         defaults,
         shard_count=arguments.shards or defaults.shard_count,
@@ -89,15 +130,20 @@ def run(arguments: argparse.Namespace) -> int:
         engine_failures=tuple(arguments.engine_failure),
         takeover_times_s=tuple(arguments.takeover),
     )
-    if settings.shard_count > engine_count:
-        raise ConfigError(f"--shards ({settings.shard_count}) exceeds --engines ({engine_count})")
+    counts = settings.count_model_engines()
+    for model, count in counts.items():
+        if settings.shard_count > count:
+            subject = f"the engines of the model {model!r}" if weights else "--engines"
+            raise ConfigError(f"--shards ({settings.shard_count}) exceeds {subject} ({count})")
     configure_garbage_collector()
     started_at = time.monotonic()
     with tqdm(total=summary.call_count, unit=" calls", disable=None, leave=False) as progress:
         result = simulate_fleet(arguments.file, settings, arguments.workers, progress.update)
     wall_s = time.monotonic() - started_at
     details = describe_simulation(settings, result, metadata) | {"wall_s": wall_s}
-    print(f"Policy {settings.policy.name} on {engine_count} {settings.engine_preset} engines\n")
+    fleet = f"{engine_count} {settings.engine_preset} engines"
+    fleet += f" ({format_engine_counts(counts)})" if weights else ""
+    print(f"Policy {settings.policy.name} on {fleet}\n")
     publish_report(arguments, result.outcomes, settings.scoring, details, metadata.probe_tenant)
     if arguments.autoscale is not None:
         print(f"\nEngine-hours in the scoring window: {details['engine_hours']:,.1f}")

@@ -5,8 +5,12 @@ import math
 
 import msgspec
 
-from plas.bench.simulator.settings import SimulationSettings, build_default_settings
-from plas.bench.workload import WorkloadMetadata
+from plas.bench.metadata import WorkloadMetadata
+from plas.bench.simulator.settings import (
+    SimulationSettings,
+    build_default_settings,
+    replace_profiles,
+)
 from plas.cli import options
 from plas.deploy.policies import check_policy_settings
 from plas.protocol.cost_model import HOST_TIER_PRESETS, CostModel
@@ -56,18 +60,27 @@ def _apply_cost_errors(cost_model: CostModel, factors: dict[str, float]) -> Cost
 
 
 def build_simulation_settings(
-    arguments: argparse.Namespace, metadata: WorkloadMetadata, engine_count: int
+    arguments: argparse.Namespace,
+    metadata: WorkloadMetadata,
+    engine_count: int,
+    model_weights: dict[str, float],
 ) -> SimulationSettings:
     """Return the settings that `metadata` implies, overridden by the options that were given."""
     policy = options.build_policy_settings(arguments)
     check_policy_settings(policy)
-    defaults = build_default_settings(metadata, engine_count, arguments.engine_preset)
+    defaults = build_default_settings(
+        metadata, engine_count, arguments.engine_preset, model_weights
+    )
     is_tiered = defaults.engine_preset in HOST_TIER_PRESETS
     if arguments.stock_engines and (arguments.cost_error or is_tiered):
         raise ConfigError("--stock-engines supports neither --cost-error nor a tiered preset")
+    if arguments.cost_error and defaults.model_engines:
+        raise ConfigError("--cost-error requires a workload without metadata.model_engines")
+    if speeds := arguments.engine_speeds:
+        profiles = replace_profiles(defaults.model_engines, engine_speeds=speeds)
+        defaults = msgspec.structs.replace(defaults, engine_speeds=speeds, model_engines=profiles)
     return msgspec.structs.replace(
         defaults,
-        engine_speeds=arguments.engine_speeds or defaults.engine_speeds,
         policy=policy,
         policy_cost_model=_apply_cost_errors(defaults.cost_model, dict(arguments.cost_error)),
         has_stock_engines=arguments.stock_engines,

@@ -11,11 +11,12 @@ from tqdm import tqdm
 from plas.bench.comparison.ranking import DEFAULT_MAX_SLOWDOWN
 from plas.bench.comparison.runs import read_comparison
 from plas.bench.comparison.table import format_comparison
+from plas.bench.metadata import WorkloadMetadata
 from plas.bench.scenarios.catalog import SCENARIOS
 from plas.bench.scenarios.generator import REFERENCE_LOAD, GeneratedWorkload
-from plas.bench.simulator.settings import WorkloadSource, build_default_settings
+from plas.bench.simulator.settings import WorkloadSource, build_default_settings, find_model_weights
 from plas.bench.simulator.sweep import SweepJob, run_sweep
-from plas.bench.workload import WorkloadMetadata, scan_workload
+from plas.bench.workload import scan_workload
 from plas.cli import options
 from plas.deploy.policies import POLICY_NAMES, check_policy_settings
 from plas.deploy.topology import count_usable_cores
@@ -85,7 +86,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def _iterate_sources(
     arguments: argparse.Namespace,
-) -> Iterator[tuple[WorkloadSource, WorkloadMetadata]]:
+) -> Iterator[tuple[WorkloadSource, WorkloadMetadata, dict[str, float] | None]]:
+    """Yield each workload with its metadata and, for a file, the weights of its models."""
     engine_count = arguments.engines[0] if arguments.engines else options.DEFAULT_ENGINE_COUNT
     seen_metadata: set[WorkloadMetadata] = set()
     scenario_options = (arguments.seeds, arguments.loads, arguments.periods)
@@ -102,14 +104,15 @@ def _iterate_sources(
             for seed, load in product(arguments.seeds, arguments.loads):
                 workload = GeneratedWorkload(name, engine_count, load, seed, duration_s=duration_s)
                 seen_metadata.add(workload.metadata)
-                yield workload, workload.metadata
+                yield workload, workload.metadata, None
         elif (path := Path(name)).is_file():
-            metadata = scan_workload(path).metadata
+            summary = scan_workload(path)
+            metadata = summary.metadata
             # A report is named after the metadata, which different files can share.
             if not metadata.scenario or metadata in seen_metadata:
                 metadata = msgspec.structs.replace(metadata, scenario=name)
             seen_metadata.add(metadata)
-            yield path, metadata
+            yield path, metadata, find_model_weights(path, summary)
         else:
             raise ConfigError(f"{name!r} is neither a file nor one of {', '.join(SCENARIOS)}")
 
@@ -122,13 +125,13 @@ def _build_jobs(arguments: argparse.Namespace) -> Iterator[SweepJob]:
     ]
     for policy in policies:
         check_policy_settings(policy)
-    for (source, metadata), preset, policy in product(
+    for (source, metadata, weights), preset, policy in product(
         _iterate_sources(arguments), arguments.engine_presets, policies
     ):
-        default_count = metadata.engine_count or options.DEFAULT_ENGINE_COUNT
+        default_count = metadata.get_engine_count() or options.DEFAULT_ENGINE_COUNT
         for engine_count in arguments.engines or [default_count]:
             settings = msgspec.structs.replace(
-                build_default_settings(metadata, engine_count, preset),
+                build_default_settings(metadata, engine_count, preset, weights),
                 policy=policy,
                 drops_refused=arguments.drop_refused,
                 stops_when_scored=True,

@@ -11,6 +11,12 @@ from msgspec.structs import replace
 from tqdm import tqdm
 
 from plas.bench.files import STANDARD_OUTPUT
+from plas.bench.metadata import (
+    ScoringWindow,
+    WorkloadMetadata,
+    compute_source_digest,
+    divide_engines,
+)
 from plas.bench.report_text import format_table
 from plas.bench.scenarios.catalog import SCENARIOS, STEADY_RATE, SWING_RATE
 from plas.bench.scenarios.generator import REFERENCE_LOAD, GeneratedWorkload
@@ -18,13 +24,7 @@ from plas.bench.traces.arrivals import assign_arrivals, repeat_conversations
 from plas.bench.traces.limits import Adjustment, ImportLimits
 from plas.bench.traces.mooncake import TIMESTAMP_UNITS_PER_S
 from plas.bench.traces.reader import find_recorded_engines, read_conversations
-from plas.bench.workload import (
-    ScoringWindow,
-    WorkloadMetadata,
-    WorkloadProgram,
-    compute_source_digest,
-    write_workload,
-)
+from plas.bench.workload import WorkloadProgram, write_workload
 from plas.cli import record
 from plas.cli.options import (
     DEFAULT_ENGINE_COUNT,
@@ -206,9 +206,7 @@ def _import_traces(arguments: argparse.Namespace) -> None:
     recorded_engines = find_recorded_engines(originals)
     service_s = (load or 0.0) * arguments.engines * duration_s
     conversations = (
-        repeat_conversations(originals, service_s, recorded_engines.cost_model, rng)
-        if load
-        else originals
+        repeat_conversations(originals, service_s, recorded_engines, rng) if load else originals
     )
     # Under a chosen load, the first quarter fills the caches.
     scoring = ScoringWindow(duration_s / 4, duration_s) if load else ScoringWindow()
@@ -221,6 +219,7 @@ def _import_traces(arguments: argparse.Namespace) -> None:
         seed=arguments.seed,
         load=load,
         engine_count=arguments.engines,
+        model_engine_counts=divide_engines(arguments.engines, recorded_engines.model_engine_counts),
         scoring=scoring,
         source_digest=compute_source_digest(originals, duration_s, arguments.swing),
     )

@@ -1,6 +1,8 @@
 """Histories and ledgers, grouped by program, call and attempt."""
 
 import math
+import sys
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -107,6 +109,13 @@ class CallLog(msgspec.Struct, gc=False):
     def get_sequence(self) -> int:
         return max((result.sequence for result in self.results), default=0)
 
+    def get_model(self) -> str:
+        """Return the model that the first result with one reports, or else ""."""
+        return next((result.model for result in self.results if result.model), "")
+
+    def get_requested_model(self) -> str:
+        return self.submissions[0].model if self.submissions else ""
+
     def get_dependencies(self) -> tuple[str, ...]:
         return self.submissions[0].depends_on if self.submissions else ()
 
@@ -153,8 +162,10 @@ class Evidence:
         self.stalls: list[Stall] = []
         self.proved_bounds: list[ProvedBounds] = []
         self.configured_bound = ConfiguredBound()
-        self.engine_names: set[str] = set()
-        """The engines that occur in the ledgers."""
+        self.model_names: set[str] = set()
+        """The models that results report."""
+        self.engine_models: dict[str, Counter[str]] = defaultdict(Counter)
+        """By engine of the ledgers, its attempts for each reported or else requested model."""
         self.has_ledger = ledger_lines is not None
         self.max_clock_skew_s = max_clock_skew_s
         bounds = None
@@ -232,6 +243,9 @@ class Evidence:
             return
         call = program.get_call(event.call_id)
         if isinstance(event, Result):
+            event.model = sys.intern(event.model)
+            if event.model:
+                self.model_names.add(event.model)
             call.results.append(event)
         elif isinstance(event, Pending):
             call.pendings.append(event)
@@ -242,20 +256,23 @@ class Evidence:
         elif isinstance(event, Abandoned):
             call.abandoned_at = event.at
         else:
+            event.model = sys.intern(event.model)
             call.submissions.append(event)
 
     def _add_ledger_line(self, line: LedgerLine) -> None:
-        self.engine_names.add(line.engine)
+        models = self.engine_models[line.engine]
         program = self.programs.get((line.tenant, line.program_id))
         if program is None:
             return  # The program's client kept no history.
-        attempts = program.get_call(line.call_id).attempts
+        call = program.get_call(line.call_id)
+        attempts = call.attempts
         for attempt in attempts:
             if attempt.number == line.attempt and attempt.engine == line.engine:
                 break
         else:
             attempt = AttemptLog(line.attempt, line.engine)
             attempts.append(attempt)
+            models[call.get_model() or call.get_requested_model()] += 1
         attempt.samples.append(
             WorkSample(line.time_unix_s, line.service_us, line.decode_tokens, line.waited_s)
         )

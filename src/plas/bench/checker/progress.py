@@ -3,7 +3,7 @@
 import math
 from bisect import bisect
 from collections.abc import Iterator
-from itertools import chain, groupby, pairwise
+from itertools import chain, groupby, pairwise, product
 
 from plas.bench.checker.evidence import (
     LEDGER_INTERVAL_S,
@@ -137,9 +137,14 @@ def _find_proved_bound_s(
 
 
 def _measure_excess_ratio(evidence: Evidence, end: float) -> float:
-    """Return the most by which a fault before `end` has multiplied the programs per engine."""
-    names, ratio = evidence.engine_names, 1.0
-    for outage in evidence.find_outages(-math.inf, end):
+    """Return the most by which a fault before `end` has multiplied a model's load per engine."""
+    engines = evidence.engine_models
+    pools = [
+        [name for name in engines if model in engines[name]]
+        for model in set().union(*engines.values())
+    ]
+    ratio = 1.0
+    for outage, names in product(evidence.find_outages(-math.inf, end), [*pools, list(engines)]):
         if kept_count := sum(not name.startswith(outage.lost_engine_prefixes) for name in names):
             ratio = max(ratio, len(names) / kept_count)
     return ratio

@@ -23,11 +23,8 @@ class ProgramRecorder:
         usage = call.usage
         if call.is_final:
             digest, sequence = compute_digest(call.text), call.sequence or 0
-            self.history.write(
-                Result(
-                    *key, call.status, digest, usage.output_tokens, sequence, usage.prompt_tokens
-                )
-            )
+            counts = (usage.output_tokens, sequence, usage.prompt_tokens)
+            self.history.write(Result(*key, call.status, digest, *counts, model=call.model or ""))
         else:
             self.history.write(Pending(*key, usage.output_tokens))
 

@@ -103,6 +103,31 @@ def check_admission(evidence: Evidence, program: ProgramLog) -> Iterator[Violati
             yield build_violation("P4", program, call.call_id, message)
 
 
+def check_models(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:
+    """A call has one model, which is the requested one and that of the engines that have run it."""
+    for call in program.calls.values():
+        if not (model := call.get_model()):
+            continue
+        messages = []
+        if len(models := {result.model for result in call.results if result.model}) > 1:
+            messages.append(f"the results report the models {sorted(models)}")
+        # Any other name can be an alias.
+        if (name := call.get_requested_model()) != model and name in evidence.model_names:
+            messages.append(f"the model {model!r} has answered a call for the model {name!r}")
+        for attempt in call.attempts:
+            counts = evidence.engine_models[attempt.engine]
+            usual_model = max(
+                sorted(evidence.model_names & counts.keys()), key=counts.__getitem__, default=model
+            )
+            if usual_model != model:
+                messages.append(
+                    f"engine {attempt.engine} has run it in the model {model!r}, "
+                    f"and {counts[usual_model]} attempts in the model {usual_model!r}"
+                )
+        for message in messages:
+            yield build_violation("model", program, call.call_id, message)
+
+
 def check_streams(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:
     """A stream that reached its final event has delivered exactly the text of the result."""
     for call in program.calls.values():

@@ -19,6 +19,7 @@ CHECKS = (
     service.check_service_ceiling,
     service.check_reruns,
     results.check_streams,
+    results.check_models,
 )
 MAX_PRINTED_VIOLATIONS_PER_CHECK = 5
 

@@ -5,8 +5,8 @@ from typing import Any
 
 import msgspec
 
+from plas.bench.metadata import WorkloadMetadata
 from plas.bench.simulator.settings import SimulationSettings, build_default_settings
-from plas.bench.workload import WorkloadMetadata
 
 _UNLABELLED_FIELDS = ("policy.name", "stops_when_scored")
 """The first is the start of every label, and the second changes no figure."""

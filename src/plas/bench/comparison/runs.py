@@ -10,10 +10,10 @@ from typing import NamedTuple
 import msgspec
 
 from plas.bench.comparison.labels import build_labels
+from plas.bench.metadata import WorkloadMetadata
 from plas.bench.report import ArrivalInterval, Percentiles, WorkDecile
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample
-from plas.bench.workload import WorkloadMetadata
 from plas.runtime.config import ConfigError
 
 
@@ -105,13 +105,15 @@ def _build_setup(run: Run, known_workloads: dict[Hashable, list[Hashable]]) -> S
     """
     metadata, settings = run.workload, run.settings
     name = metadata.scenario or "workload"
-    source = msgspec.structs.replace(metadata, seed=None, load=None, engine_count=None)
+    source = msgspec.structs.replace(
+        metadata, seed=None, load=None, engine_count=None, model_engine_counts={}
+    )
     sizes = (run.program_count, *(round(item.max_service_s, 6) for item in run.work_deciles))
     file_index = _find_variant(known_workloads, (metadata, settings is None), sizes)
     if index := _find_variant(known_workloads, name, (source, file_index)):
         name += f" (variant {index + 1})"
     fleet = (settings.engine_preset, settings.engine_count) if settings else ("", 0)
-    offered_engines = round((metadata.load or 0.0) * (metadata.engine_count or 0), 6)
+    offered_engines = round((metadata.load or 0.0) * (metadata.get_engine_count() or 0), 6)
     return Setup(name, *fleet, run.load or metadata.load or 0.0, offered_engines)
 
 

@@ -14,6 +14,7 @@ from plas.bench.live.session import Answer, Message, Session, WrongAnswerError
 from plas.bench.workload import WorkloadCall, WorkloadProgram
 from plas.client import AsyncClient
 from plas.client.models import Output, Timing, Usage
+from plas.protocol.engines import SIMULATED_MODEL
 
 CALL_ID_HEADER = "X-Call-Id"
 STOCK_ID_HEADERS = ("X-Session-Id",)
@@ -84,7 +85,6 @@ class ChatSession(Session):
         history: HistoryWriter | None,
         client: AsyncClient | None,
         transport: ChatTransport,
-        model: str,
         is_streaming: bool,
         id_headers: Sequence[str] = PLAS_ID_HEADERS,
     ) -> None:
@@ -93,7 +93,7 @@ class ChatSession(Session):
         self._transport = transport
         self._is_streaming = is_streaming
         self._id_headers = id_headers
-        self._options: dict[str, object] = {"model": model, "ignore_eos": True}
+        self._options: dict[str, object] = {"ignore_eos": True}
         if is_streaming:
             self._options |= {"stream": True, "stream_options": {"include_usage": True}}
         self._child_counts = Counter(call.parent for call in program.calls)
@@ -104,7 +104,8 @@ class ChatSession(Session):
         conversation = self._conversations.get(call.parent, []) + [
             msgspec.Raw(_encode_json(message)) for message in messages
         ]
-        request = self._options | {"max_tokens": call.output_tokens, "messages": conversation}
+        request = {"model": call.model or SIMULATED_MODEL} | self._options
+        request |= {"max_tokens": call.output_tokens, "messages": conversation}
         headers = {"X-Tenant-Id": self.program.tenant}
         for name in self._id_headers:
             headers[name] = call.call_id if name == CALL_ID_HEADER else self.program_id

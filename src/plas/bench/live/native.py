@@ -48,7 +48,13 @@ class NativeSession(Session):
         client, history = self._client, self.history
         program_id, call_id, tokens = self.program_id, call.call_id, call.output_tokens
         request = _FixedLengthRequest(
-            messages, call.parent, call.depends_on, tokens, Simulation(tokens), ignore_eos=True
+            messages,
+            call.parent,
+            call.depends_on,
+            tokens,
+            Simulation(tokens),
+            model=call.model,
+            ignore_eos=True,
         )
         samples_service = history is not None and random.random() < SERVICE_SAMPLE_SHARE
         wait_s = SERVICE_SAMPLE_WAIT_S if samples_service else self._poll_wait_s
@@ -66,7 +72,9 @@ class NativeSession(Session):
                 f"call {call_id!r} was answered with call {state.call_id!r} of program "
                 f"{state.program_id!r}, sequence {state.sequence}"
             )
-        return Answer(state.status, state.text, state.usage, state.timing, state.sequence)
+        return Answer(
+            state.status, state.text, state.usage, state.timing, state.sequence, state.model
+        )
 
     async def finish(self) -> None:
         await finish_program(self._client, self)

@@ -14,8 +14,9 @@ from plas.bench.history import Bounds, HistoryWriter
 from plas.bench.live.session import Session
 from plas.bench.live.target import Driver, Target
 from plas.bench.live.workers import WorkerLink
-from plas.bench.outcomes import ProgramOutcome, create_outcome
-from plas.bench.workload import WorkloadCall, WorkloadMetadata, WorkloadProgram, read_workload
+from plas.bench.metadata import WorkloadMetadata
+from plas.bench.outcomes import ProgramOutcome, compute_program_cost, create_outcome
+from plas.bench.workload import WorkloadCall, WorkloadProgram, read_workload
 from plas.client import PlasError, ProgramRejectedError
 from plas.client.models import Timing
 
@@ -38,6 +39,7 @@ class ReplayJob(msgspec.Struct, frozen=True):
     """Each sample queries every shard. Without samples, the checker enforces `progress_bound_s`."""
     checks_token_counts: bool = True
     metadata: WorkloadMetadata = WorkloadMetadata()
+    default_model: str | None = None
 
 
 class ReplayUpdate(msgspec.Struct):
@@ -99,7 +101,7 @@ class ReplayWorker:
 
     async def _run_program(self, program: WorkloadProgram) -> None:
         job = self._job
-        outcome = create_outcome(program, job.metadata.cost_model, job.metadata.engine_speeds)
+        outcome = create_outcome(program, compute_program_cost(program, job.metadata))
         program_id = program.program_id
         if (program.tenant, program_id) in self.repeated_ids:
             program_id += f"@{program.tenant}"
@@ -191,7 +193,7 @@ async def run_replay_job(job: ReplayJob, link: WorkerLink[ReplayUpdate]) -> None
         driver = Driver(job.target, job.worker_index, history)
         stack.push_async_callback(driver.close)
         worker = ReplayWorker(job, driver, started_at)
-        workload = read_workload(job.workload_path)
+        workload = read_workload(job.workload_path, default_model=job.default_model)
         if job.target.cluster and job.target.cluster.auth_enabled:
             workload = worker.find_repeated_ids(workload)
         programs = itertools.islice(workload, job.share_index, None, job.share_count)

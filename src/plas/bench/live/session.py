@@ -29,6 +29,8 @@ class Answer(msgspec.Struct, gc=False):
     """None if the endpoint is not a plas gateway."""
     sequence: int = 0
     """0 if the API does not report it."""
+    model: str | None = None
+    """The model that has run the call, which only the native API reports."""
 
 
 @functools.lru_cache(maxsize=4096)
@@ -76,7 +78,7 @@ class Session(abc.ABC):
     ) -> Answer:
         key = (self.program.tenant, self.program_id, call.call_id)
         parents = () if call.parent in (None, *call.depends_on) else (str(call.parent),)
-        history.write(Submitted(time.time(), *key, call.depends_on + parents))
+        history.write(Submitted(time.time(), *key, call.depends_on + parents, call.model or ""))
         try:
             answer = await self.send_call(call, messages)
         except ApiError as error:
@@ -93,6 +95,7 @@ class Session(abc.ABC):
             output_tokens=answer.usage.output_tokens,
             sequence=answer.sequence,
             prompt_tokens=answer.usage.prompt_tokens,
+            model=answer.model or "",
         )
         history.write(result)
         return answer

@@ -2,7 +2,9 @@
 
 import asyncio
 import functools
+from collections.abc import Iterable, Sequence
 from typing import Literal
+from urllib.parse import quote
 
 import aiohttp
 import msgspec
@@ -16,7 +18,6 @@ from plas.bench.workload import WorkloadProgram
 from plas.client import AsyncClient, ClusterInfo
 from plas.client.asynchronous import POLL_WAIT_S
 from plas.client.errors import build_api_error
-from plas.protocol.engines import SIMULATED_MODEL
 from plas.runtime.config import ConfigError
 
 PROBE_TIMEOUT_S = 15.0
@@ -28,7 +29,6 @@ class Target(msgspec.Struct, frozen=True):
     urls: list[str]
     api: Literal["native", "chat"] = "native"
     is_streaming: bool = False
-    model: str | None = None
     api_key: str | None = None
     retry_timeout_s: float = 120.0
     cluster: ClusterInfo | None = None
@@ -38,16 +38,35 @@ class Target(msgspec.Struct, frozen=True):
     """The headers that identify a chat completion."""
 
 
-async def _fetch_cluster(target: Target) -> ClusterInfo | None:
+class _Model(msgspec.Struct):
+    max_model_len: int | None
+
+
+def _open_probe_session(target: Target) -> aiohttp.ClientSession:
     headers = {"Authorization": f"Bearer {target.api_key}"} if target.api_key else {}
     timeout = aiohttp.ClientTimeout(total=PROBE_TIMEOUT_S)
+    return aiohttp.ClientSession(headers=headers, timeout=timeout)
+
+
+async def _check_models(session: aiohttp.ClientSession, url: str, models: Iterable[str]) -> None:
+    for model in models:
+        async with session.get(f"{url}/v1/models/{quote(model, safe='')}") as response:
+            status, body = response.status, await response.read()
+        if status == 404:
+            raise ConfigError(f"cannot use the model {model!r}: {build_api_error(status, body)}")
+        if status == 200 and msgspec.json.decode(body, type=_Model).max_model_len is None:
+            raise ConfigError(f"the model {model!r} has no engines at {url}")
+
+
+async def _fetch_cluster(target: Target, models: Iterable[str]) -> ClusterInfo | None:
     errors = []
-    async with aiohttp.ClientSession(headers=headers, timeout=timeout) as session:
+    async with _open_probe_session(target) as session:
         for url in target.urls:
             try:
                 async with session.get(f"{url}/v1/cluster?cell=local") as response:
                     status, body = response.status, await response.read()
                 if status == 200:
+                    await _check_models(session, url, models)
                     return msgspec.json.decode(body, type=ClusterInfo)
             except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
                 errors.append(f"{url}: {str(error) or type(error).__name__}")
@@ -58,9 +77,9 @@ async def _fetch_cluster(target: Target) -> ClusterInfo | None:
     raise ConfigError(f"cannot use the endpoint: {'; '.join(errors)}")
 
 
-def probe_target(target: Target) -> Target:
-    """Return `target` with its `cluster`. Raises `ConfigError` if no URL serves."""
-    return msgspec.structs.replace(target, cluster=asyncio.run(_fetch_cluster(target)))
+def probe_target(target: Target, models: Sequence[str] = ()) -> Target:
+    """Return `target` with its `cluster`. Raises `ConfigError` unless it serves all `models`."""
+    return msgspec.structs.replace(target, cluster=asyncio.run(_fetch_cluster(target, models)))
 
 
 class Driver:
@@ -72,7 +91,7 @@ class Driver:
         first_index = worker_index % len(target.urls)
         urls = target.urls[first_index:] + target.urls[:first_index]
         self._client = AsyncClient(
-            urls, api_key=target.api_key, model=target.model, retry_timeout_s=target.retry_timeout_s
+            urls, api_key=target.api_key, retry_timeout_s=target.retry_timeout_s
         )
         self._get_tenant_client = functools.cache(self._client.with_tenant)
         self._transport = None
@@ -99,7 +118,6 @@ class Driver:
             self._history,
             client if target.cluster else None,
             self._transport,
-            target.model or SIMULATED_MODEL,
             target.is_streaming,
             target.id_headers,
         )

@@ -7,7 +7,7 @@ import msgspec
 from plas.bench.comparison.plots import Series, render_plot
 from plas.bench.outcomes import ProgramOutcome
 from plas.bench.report import build_report
-from plas.bench.report_text import format_number, format_table
+from plas.bench.report_text import format_engine_counts, format_number, format_table
 from plas.bench.simulator.settings import SimulationSettings
 
 
@@ -17,6 +17,7 @@ class FleetScore(msgspec.Struct):
     engine_count: int
     shard_count: int
     load: float
+    model_engine_counts: dict[str, int]
     is_stopped_early: bool = True
     """The simulation ended once the target was missed, so the remaining fields are unknown."""
     p99_slowdown: float | None = None
@@ -26,6 +27,12 @@ class FleetScore(msgspec.Struct):
     rejected_share: float | None = None
     unfinished_count: int | None = None
 
+    def describe_engines(self) -> str:
+        counts = self.model_engine_counts
+        return f"{self.engine_count}" + (
+            f" ({format_engine_counts(counts)})" if len(counts) > 1 else ""
+        )
+
     def meets_target(self, max_slowdown: float) -> bool:
         return (self.p99_slowdown or math.inf) <= max_slowdown and not self.unfinished_count
 
@@ -34,7 +41,8 @@ def score_fleet(
     settings: SimulationSettings, service_rate: float, outcomes: list[ProgramOutcome] | None
 ) -> FleetScore:
     """`outcomes` is None if the simulation has stopped early."""
-    fleet = (settings.engine_count, settings.shard_count, service_rate / settings.engine_count)
+    load = service_rate / settings.engine_count
+    fleet = (settings.engine_count, settings.shard_count, load, settings.count_model_engines())
     if outcomes is None:
         return FleetScore(*fleet)
     report = build_report(outcomes, settings.scoring)
@@ -48,6 +56,11 @@ def score_fleet(
         rejected_share=report.refused_share,
         unfinished_count=report.unfinished_count,
     )
+
+
+def find_smallest_fleet(scores: list[FleetScore], max_slowdown: float) -> FleetScore | None:
+    sufficient = (score for score in scores if score.meets_target(max_slowdown))
+    return min(sufficient, key=lambda score: score.engine_count, default=None)
 
 
 def format_scores(scores: list[FleetScore]) -> str:
@@ -64,7 +77,7 @@ def format_scores(scores: list[FleetScore]) -> str:
         ]
     ]
     for score in scores:
-        row = [str(score.engine_count), str(score.shard_count), format_number(score.load)]
+        row = [score.describe_engines(), str(score.shard_count), format_number(score.load)]
         if score.is_stopped_early:
             rows.append([*row, "over the target", "-", "-", "-", "-"])
             continue

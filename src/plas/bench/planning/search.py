@@ -6,18 +6,19 @@ default. Only multiples of that count are simulated: the sizes between two consi
 """
 
 import math
+import statistics
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
-from plas.bench.outcomes import compute_program_cost
-from plas.bench.planning.scores import FleetScore, score_fleet
+from plas.bench.outcomes import ModelService
+from plas.bench.planning.scores import FleetScore, find_smallest_fleet, score_fleet
 from plas.bench.planning.trials import Trial, TrialRunner
 from plas.bench.report import SHORT_PROGRAM_MAX_CALLS
 from plas.bench.simulator.settings import SimulationSettings
-from plas.bench.workload import compute_mean_speed, read_workload
+from plas.bench.workload import read_workload
 from plas.protocol.routing import choose_shard_count
 
 FIRST_LOADS = (0.5, 0.7, 0.35, 0.25)
@@ -38,25 +39,23 @@ SHARD_SIZES_PER_ROUND = 2
 class Demand(msgspec.Struct):
     service_rate: float
     """The engines that the service with a perfect cache keeps busy, on average."""
+    model_service_rates: dict[str, float]
     call_count: int
     scored_short_count: int
 
 
 def measure_demand(path: Path, settings: SimulationSettings) -> Demand:
-    costs, arrivals_s, call_count, short_count = [], [], 0, 0
-    speed = compute_mean_speed(settings.engine_speeds)
+    alone_s, arrivals_s, call_count, short_count = [], [], 0, 0
+    service = ModelService(settings)
     for program in read_workload(path):
-        costs.append(compute_program_cost(program, settings.cost_model, speed))
+        alone_s.append(service.add_program(program).alone_s)
         arrivals_s.append(program.arrival_s)
         call_count += len(program.calls)
         is_short = len(program.calls) <= SHORT_PROGRAM_MAX_CALLS
         short_count += is_short and settings.scoring.contains(program.arrival_s)
-    duration_s = max(
-        arrivals_s[-1] - arrivals_s[0], sum(cost.alone_s for cost in costs) / len(costs)
-    )
-    return Demand(
-        sum(cost.service_s for cost in costs) / speed / duration_s, call_count, short_count
-    )
+    duration_s = max(arrivals_s[-1] - arrivals_s[0], statistics.fmean(alone_s))
+    rates = {model: total_s / duration_s for model, total_s in service.compute_totals_s().items()}
+    return Demand(sum(rates.values()), rates, call_count, short_count)
 
 
 def choose_next_sizes(results: dict[int, bool], max_engine_count: int) -> list[int]:
@@ -102,21 +101,61 @@ class FleetSearch:
         log: Callable[[str], None],
     ) -> None:
         self._runner = TrialRunner(path, worker_count, log)
-        self._settings = msgspec.structs.replace(settings, stops_when_scored=True)
         self._max_slowdown = max_slowdown
         self._log = log
         log(f"reading {path}")
         self._demand = demand = measure_demand(path, settings)
+        self._settings = msgspec.structs.replace(
+            settings, stops_when_scored=True, model_weights=demand.model_service_rates
+        )
         self._is_large = (
             demand.call_count > LARGE_CALL_COUNT
             and demand.service_rate / FIRST_LOADS[0] >= LARGE_ENGINE_COUNT
         )
 
     def run(self) -> Iterator[FleetScore]:
-        """Yield scores until a size meets the target, and the next smaller one does not."""
+        """Yield scores until a fleet meets the target, and no model of it can lose an engine.
+
+        The models first grow in proportion to their service. Then each shrinks in turn.
+        """
+        scores = list(self._search_total())
+        yield from scores
+        rates = self._demand.model_service_rates
+        for model in sorted(rates, key=rates.__getitem__, reverse=True) if len(rates) > 1 else ():
+            if (best := find_smallest_fleet(scores, self._max_slowdown)) is not None:
+                scores += (model_scores := list(self._shrink_model(model, best, scores)))
+                yield from model_scores
+
+    def _shrink_model(
+        self, model: str, best: FleetScore, scores: list[FleetScore]
+    ) -> Iterator[FleetScore]:
+        counts, start = best.model_engine_counts, best.model_engine_counts[model]
+        results = {
+            count: score.meets_target(self._max_slowdown)
+            for score in scores
+            if score.model_engine_counts
+            == counts | {model: (count := score.model_engine_counts[model])}
+        }
+        shard_count = best.shard_count if self._is_large else None
+        sizes = [size for size in range(start - 2, start) if size not in results]
+        while sizes := [size for size in sizes if size >= (shard_count or 1)]:
+            self._log(f"simulating {', '.join(map(str, sizes))} engines of the model {model!r}")
+            fleets = [counts | {model: size} for size in sizes]
+            trials = [
+                self._build_fleet_trial(sum(item.values()), shard_count, item) for item in fleets
+            ]
+            for size, score in zip(sizes, self._score_fleets(trials), strict=True):
+                results[size] = score.meets_target(self._max_slowdown)
+                yield score
+            sizes = choose_next_sizes(results, start)
+
+    def _search_total(self) -> Iterator[FleetScore]:
         demand, shard_count = self._demand, None
+        model_count = len(demand.model_service_rates)
         max_engine_count = min(math.ceil(max(demand.service_rate, 1) / MIN_LOAD), demand.call_count)
-        sizes = sorted({math.ceil(demand.service_rate / load) for load in FIRST_LOADS})
+        sizes = sorted(
+            {max(math.ceil(demand.service_rate / load), model_count) for load in FIRST_LOADS}
+        )
         if self._is_large:
             estimate = self._estimate_size()
             needed_count = math.ceil(demand.call_count / MAX_CALLS_PER_SHARD)
@@ -125,12 +164,11 @@ class FleetSearch:
             first_size = max(1, (estimate - 1) // shard_count)
             sizes = [(first_size + index) * shard_count for index in range(SHARD_SIZES_PER_ROUND)]
         results: dict[int, bool] = {}
-        while sizes:
+        while sizes := [size for size in sizes if size >= model_count]:
             self._log(f"simulating fleets of {', '.join(map(str, sizes))} engines")
             trials = [self._build_fleet_trial(size, shard_count) for size in sizes]
-            for score in self._score_trials(trials):
-                is_met = results[score.engine_count] = score.meets_target(self._max_slowdown)
-                self._log(f"{score.engine_count} engines {'meet' if is_met else 'miss'} the target")
+            for score in self._score_fleets(trials):
+                results[score.engine_count] = score.meets_target(self._max_slowdown)
                 yield score
             if shard_count is None:
                 sizes = choose_next_sizes(results, max_engine_count)
@@ -150,17 +188,18 @@ class FleetSearch:
     def _build_sample_trial(self, size: float) -> Trial:
         shapes = ((count, max(1, round(size / count))) for count in SAMPLE_ENGINE_COUNTS)
         count, shard_count = min(shapes, key=lambda shape: abs(math.prod(shape) - size))
-        return self._build_trial(count * shard_count, shard_count, 1)
+        return self._build_trial(self._settings.resize_fleet(count * shard_count, shard_count), 1)
 
-    def _build_fleet_trial(self, engine_count: int, shard_count: int | None) -> Trial:
-        shard_count = shard_count or choose_shard_count(engine_count)
-        return self._build_trial(engine_count, shard_count, shard_count)
+    def _build_fleet_trial(
+        self, engine_count: int, shard_count: int | None, model_counts: dict[str, int] | None = None
+    ) -> Trial:
+        weights = model_counts or self._settings.model_weights
+        settings = msgspec.structs.replace(self._settings, model_weights=weights)
+        settings = settings.resize_fleet(engine_count, shard_count)
+        return self._build_trial(settings, settings.shard_count)
 
-    def _build_trial(self, engine_count: int, shard_count: int, simulated_count: int) -> Trial:
-        demand = self._demand
-        settings = msgspec.structs.replace(
-            self._settings, engine_count=engine_count, shard_count=shard_count
-        )
+    def _build_trial(self, settings: SimulationSettings, simulated_count: int) -> Trial:
+        demand, shard_count = self._demand, settings.shard_count
         # The p99 misses the target if over 1% of the programs do.
         max_slow_count = demand.scored_short_count / 100 * simulated_count / shard_count
         return Trial(
@@ -170,6 +209,12 @@ class FleetSearch:
             self._max_slowdown,
             max_slow_count if self._is_large else math.inf,
         )
+
+    def _score_fleets(self, trials: list[Trial]) -> Iterator[FleetScore]:
+        for score in self._score_trials(trials):
+            verb = "meet" if score.meets_target(self._max_slowdown) else "miss"
+            self._log(f"{score.describe_engines()} engines {verb} the target")
+            yield score
 
     def _score_trials(self, trials: list[Trial]) -> Iterator[FleetScore]:
         results = self._runner.run_trials(trials)

@@ -43,7 +43,7 @@ class Trial(msgspec.Struct, frozen=True):
             (
                 index,
                 settings.shard_count,
-                len(range(index, settings.engine_count, settings.shard_count)),
+                tuple(settings.count_model_engines(index, settings.shard_count).values()),
                 tuple(count_failed_engines(f, settings, index) for f in settings.engine_failures),
                 self.max_slow_count,
             )

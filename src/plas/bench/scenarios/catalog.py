@@ -3,6 +3,7 @@
 import msgspec
 
 from plas.bench.scenarios import probes
+from plas.bench.scenarios.models import LARGE_MODEL, SMALL_MODEL, ModelMix
 from plas.bench.scenarios.programs import LogNormal, Mixture, Population, ProgramDistribution
 
 RateProfile = tuple[tuple[float, float], ...]
@@ -37,6 +38,8 @@ class Scenario(msgspec.Struct, frozen=True):
     probe_tenant: str | None = None
     calls_per_program_id: int | None = None
     """The last two fields are as in `WorkloadMetadata`."""
+    model_weights: dict[str, float] = {}
+    """The models get the engines in this proportion."""
 
 
 _FLASH_CROWD = Stream(
@@ -128,6 +131,11 @@ SCENARIOS: dict[str, Scenario] = {
     "mixed-speed": Scenario(
         "swing on engines that alternate between 0.6 and 1.4 times the standard speed",
         engine_speeds=(0.6, 1.4),
+    ),
+    "mixed-models": Scenario(
+        "swing with 40% of the calls and a quarter of the engines in a small model",
+        (Stream(ProgramDistribution(model_mix=ModelMix(0.3, 0.2, 0.7))),),
+        model_weights={LARGE_MODEL: 3, SMALL_MODEL: 1},
     ),
     "overload-burst": Scenario(
         "the steady load for 1,800 s, twice that for 600 s, then half of it for 1,200 s",

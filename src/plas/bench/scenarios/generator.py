@@ -6,15 +6,15 @@ from collections.abc import Iterator
 import msgspec
 import numpy as np
 
-from plas.bench.scenarios.catalog import SCENARIOS, STEADY_RATE, Stream
-from plas.bench.scenarios.programs import ProgramSampler, estimate_mean_service_s
-from plas.bench.workload import (
-    PrefixHistory,
+from plas.bench.metadata import (
     ScoringWindow,
     WorkloadMetadata,
-    WorkloadProgram,
     compute_source_digest,
+    divide_engines,
 )
+from plas.bench.scenarios.catalog import SCENARIOS, STEADY_RATE, Stream
+from plas.bench.scenarios.programs import ProgramSampler, estimate_mean_service_s
+from plas.bench.workload import PrefixHistory, WorkloadProgram
 from plas.runtime.config import ConfigError
 
 REFERENCE_LOAD = 0.55
@@ -69,6 +69,7 @@ class GeneratedWorkload:
             source_digest=""
             if options == (scenario.period_s, False)
             else compute_source_digest(*options),
+            model_engine_counts=divide_engines(engine_count, scenario.model_weights),
         )
 
     def _build_scoring(self) -> ScoringWindow:

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from plas.bench.outcomes import compute_program_cost
+from plas.bench.scenarios.models import ModelMix
 from plas.bench.workload import PrefixPart, WorkloadCall, WorkloadProgram
 
 ZIPF_EXPONENT = 1.1
@@ -67,6 +68,7 @@ class ProgramDistribution(msgspec.Struct, frozen=True):
     branch_call_count: tuple[int, int] = (1, 5)
     max_prompt_tokens: int = 60_000
     compacted_tokens: int = 10_000
+    model_mix: ModelMix | None = None
 
 
 def _buffer_samples(sample_block: Callable[[], NDArray[Any]]) -> Callable[[], Any]:
@@ -105,6 +107,8 @@ class ProgramSampler:
         )
         tenant = f"{self._distribution.tenants.name}-{self._sample_tenant()}"
         calls = self._sample_calls(call_count or self._sample_call_count())
+        if (model_mix := self._distribution.model_mix) is not None:
+            model_mix.assign_models(calls, self._sample_uniform)
         return WorkloadProgram(program_id, tenant, arrival_s, prefix, calls)
 
     def _sample_calls(self, call_count: int) -> list[WorkloadCall]:

@@ -8,9 +8,10 @@ from typing import Any
 
 import msgspec
 
+from plas.bench.metadata import ScoringWindow
 from plas.bench.simulator.settings import EngineFailure, SimulationSettings
 from plas.bench.simulator.shard import ShardSimulation
-from plas.bench.workload import ScoringWindow, WorkloadCall, WorkloadProgram, write_workload
+from plas.bench.workload import WorkloadCall, WorkloadProgram, write_workload
 from plas.protocol.calls import CancelCall
 from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.routing import build_program_key

@@ -7,14 +7,14 @@ from collections.abc import Callable, Iterator
 import msgspec
 from xxhash import xxh3_64_intdigest
 
-from plas.bench.outcomes import ProgramOutcome, create_outcome
+from plas.bench.outcomes import ProgramOutcome, compute_program_cost, create_outcome
 from plas.bench.simulator.program_waits import ProgramWaits
 from plas.bench.simulator.renaming import ProgramRenamer
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.timeline import Sample
 from plas.bench.workload import PrefixPart, WorkloadCall, WorkloadProgram
 from plas.protocol.calls import CallState, Error, FinishProgram, ProgramRequest, Submit, Wait
-from plas.protocol.engines import Sampling
+from plas.protocol.engines import SIMULATED_MODEL, Sampling
 from plas.protocol.segments import pack_segment
 from plas.runtime.config import ConfigError
 
@@ -28,6 +28,7 @@ MIN_OUTPUT_LIMIT_TOKENS = 4096
 class _ProgramRun(msgspec.Struct, gc=False):
     program: WorkloadProgram
     outcome: ProgramOutcome
+    call_services_s: dict[str, float]
     dependents: dict[str, list[WorkloadCall]]
     blocker_counts: dict[str, int]
     """Missing results of each call that has several dependencies."""
@@ -86,7 +87,7 @@ class SimulatedClients:
         result, outcome, sample = reply.call, run.outcome, self.sample
         if result.status == "failed":
             raise _build_call_error(run, call, result.error)
-        timing, prompt_tokens = result.timing, result.prompt_tokens
+        timing = result.timing
         outcome.record_call(
             call.new_tokens, result.prefill_tokens, timing.max_wait_s, timing.was_promoted
         )
@@ -96,9 +97,7 @@ class SimulatedClients:
         if run.renamer is not None:
             run.renamer.record_output(call, result.text)
         sample.completed_call_count += 1
-        sample.useful_service_s += self._settings.cost_model.compute_service_s(
-            prompt_tokens, prompt_tokens - call.new_tokens, call.output_tokens
-        )
+        sample.useful_service_s += run.call_services_s[call.call_id]
         for dependent in run.dependents.get(call.call_id, ()):
             if len(dependent.depends_on) > 1:
                 run.blocker_counts[dependent.call_id] -= 1
@@ -134,11 +133,12 @@ class SimulatedClients:
             wait_s = get_wait_s(outcome.tenant, program_id, call.call_id)
             outcome.max_wait_s = max(outcome.max_wait_s, wait_s)
         while self._next_program is not None and self._is_awaited(self._next_arrival_s):
-            self.outcomes.append(self._create_outcome(self._next_program))
+            self.outcomes.append(self._create_run(self._next_program).outcome)
             self._read_next_program()
 
-    def _create_outcome(self, program: WorkloadProgram) -> ProgramOutcome:
-        return create_outcome(program, self._settings.cost_model, self._settings.engine_speeds)
+    def _create_run(self, program: WorkloadProgram) -> _ProgramRun:
+        cost = compute_program_cost(program, self._settings)
+        return _ProgramRun(program, create_outcome(program, cost), cost.call_services_s, {}, {})
 
     def _is_awaited(self, arrival_s: float) -> bool:
         end_s = self._settings.scoring.end_s
@@ -149,12 +149,12 @@ class SimulatedClients:
         self._next_arrival_s = math.inf if program is None else program.arrival_s
 
     def _start_program(self, program: WorkloadProgram) -> None:
-        outcome = self._create_outcome(program)
+        run = self._create_run(program)
+        outcome = run.outcome
         self.outcomes.append(outcome)
         self.sample.arrival_count += 1
         self.sample.offered_service_s += outcome.service_s
         self._awaited_count += self._is_awaited(program.arrival_s)
-        run = _ProgramRun(program, outcome, {}, {})
         if program.tenant == self._settings.probe_tenant:
             outcome.call_latencies_s = []
             if calls_per_program_id := self._settings.calls_per_program_id:
@@ -195,6 +195,7 @@ class SimulatedClients:
             Wait.FINAL,
             call.parent,
             call.depends_on,
+            model_name=call.model or SIMULATED_MODEL,
         )
         if run.renamer is not None:
             run.renamer.rename_request(request)

@@ -7,13 +7,15 @@ from collections import deque
 from collections.abc import Callable
 from operator import attrgetter
 
+import msgspec
+
 from plas.bench.simulator.settings import EngineFailure, SimulationSettings
 from plas.bench.simulator.stock_engine import StockEngine
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S
 from plas.engine.host.group import EngineGroup
 from plas.engine.simulated.engine import SimulatedEngine
 from plas.engine.simulated.sequence import Sequence
-from plas.protocol.cost_model import ENGINE_PRESETS, HOST_TIER_PRESETS
+from plas.protocol.cost_model import ENGINE_PRESETS, HOST_TIER_PRESETS, MAX_NUM_SEQS
 from plas.protocol.engines import EngineSpec
 
 SCALE_DOWN_WINDOW_S = 300.0
@@ -40,6 +42,14 @@ class Autoscaler:
         return max(math.ceil(max(self._desired_counts)), 1)
 
 
+class _ModelEngines:
+    def __init__(self) -> None:
+        self.created_count = 0
+        self.autoscaler = Autoscaler()
+        self.ready_times: deque[float] = deque()
+        """When each engine that is starting joins the shard."""
+
+
 class ShardEngines:
     def __init__(
         self,
@@ -50,41 +60,47 @@ class ShardEngines:
         self._group = group
         self._settings = settings
         self._on_wait_end = on_wait_end
-        self._created_count = 0
-        self._autoscaler = Autoscaler()
-        self._ready_times: deque[float] = deque()
-        """When each engine that is starting joins the shard."""
+        counts = settings.count_model_engines(group.shard, settings.shard_count)
+        self._models = {model: _ModelEngines() for model in counts}
+        self._specs: dict[int, EngineSpec] = {}
         self._failures = deque(sorted(settings.engine_failures, key=attrgetter("start_s")))
         self._restarts: list[tuple[float, int]] = []
         """A heap of the restart time and the index of each failed engine."""
-        for _ in range(group.shard, settings.engine_count, settings.shard_count):
-            self._add_engine(0.0)
+        # The models alternate, so that a failure takes about the same share of each.
+        for _, model in sorted(
+            ((index + 0.5) / count, model)
+            for model, count in counts.items()
+            for index in range(count)
+        ):
+            self._add_engine(model, 0.0)
 
     def count_engines(self) -> int:
         """Return the number of engines that are starting, serving or draining."""
-        return len(self._group.engines) + len(self._ready_times)
+        starting_count = sum(len(engines.ready_times) for engines in self._models.values())
+        return len(self._group.engines) + starting_count
 
     def advance(self, now: float) -> None:
         """Add the engines that have started by `now`, and remove those that have failed."""
-        while self._ready_times and self._ready_times[0] <= now:
-            self._ready_times.popleft()
-            self._add_engine(now)
+        for model, engines in self._models.items():
+            while engines.ready_times and engines.ready_times[0] <= now:
+                engines.ready_times.popleft()
+                self._add_engine(model, now)
         while self._restarts and self._restarts[0][0] <= now:
-            self._start_engine(heapq.heappop(self._restarts)[1], now)
+            self._start_engine(self._specs[heapq.heappop(self._restarts)[1]], now)
         while self._failures and self._failures[0].start_s <= now:
             self._fail_engines(self._failures.popleft(), now)
         self._group.flush(now)
 
-    def follow_demand(self, desired_count: float, start_s: float, now: float) -> None:
-        """Start or drain engines. A new engine serves after `start_s`."""
-        serving = sorted(self._group.engines.keys() - self._group.draining)
-        excess = (
-            len(serving) + len(self._ready_times) - self._autoscaler.update_target(desired_count)
-        )
-        self._ready_times += [now + start_s] * -excess
+    def follow_demand(self, model: str, desired_count: float, start_s: float, now: float) -> None:
+        """Start or drain engines of `model`. A new engine serves after `start_s`."""
+        engines, indexes = self._models[model], self._group.engines.keys() - self._group.draining
+        serving = sorted(index for index in indexes if self._specs[index].model == model)
+        ready_times = engines.ready_times
+        excess = len(serving) + len(ready_times) - engines.autoscaler.update_target(desired_count)
+        ready_times += [now + start_s] * -excess
         for _ in range(excess):
-            if self._ready_times:
-                self._ready_times.pop()
+            if ready_times:
+                ready_times.pop()
             else:
                 self._group.drain_engine(serving.pop())
 
@@ -99,27 +115,32 @@ class ShardEngines:
             group.fail_engine(index, "simulated failure")
             heapq.heappush(self._restarts, (now + failure.duration_s, index))
 
-    def _add_engine(self, now: float) -> None:
-        index = self._group.shard + self._created_count * self._settings.shard_count
-        self._created_count += 1
-        self._start_engine(index, now)
-
-    def _start_engine(self, index: int, now: float) -> None:
-        settings = self._settings
-        speeds = settings.engine_speeds or (1.0,)
-        spec = EngineSpec(
+    def _add_engine(self, model: str, now: float) -> None:
+        settings, engines = self._settings, self._models[model]
+        profile = settings.get_engine_profile(model)
+        speeds = profile.engine_speeds or (1.0,)
+        preset = profile.engine_preset or settings.engine_preset
+        index = self._group.shard + len(self._specs) * settings.shard_count
+        self._specs[index] = spec = EngineSpec(
             index,
             f"engine-{index}",
-            cache_tokens=settings.cache_tokens or ENGINE_PRESETS[settings.engine_preset],
-            speed=speeds[index // settings.shard_count % len(speeds)],
-            cost_model=settings.policy_cost_model or settings.cost_model,
-            host_tier=HOST_TIER_PRESETS.get(settings.engine_preset),
-            max_num_seqs=settings.max_num_seqs,
+            cache_tokens=profile.cache_tokens or ENGINE_PRESETS[preset],
+            speed=speeds[engines.created_count % len(speeds)],
+            cost_model=profile.cost_model,
+            host_tier=HOST_TIER_PRESETS.get(preset),
+            max_num_seqs=profile.max_num_seqs or MAX_NUM_SEQS,
+            model=model,
         )
-        rng = random.Random(index)
+        engines.created_count += 1
+        self._start_engine(spec, now)
+
+    def _start_engine(self, true_spec: EngineSpec, now: float) -> None:
+        settings, rng = self._settings, random.Random(true_spec.engine)
+        cost_model = settings.policy_cost_model or true_spec.cost_model
+        spec = msgspec.structs.replace(true_spec, cost_model=cost_model)
         if settings.has_stock_engines:
             self._group.add_engine(StockEngine(spec, settings.policy, settings.limits, rng), now)
         else:
-            engine = SimulatedEngine(spec, settings.policy, rng, settings.cost_model)
+            engine = SimulatedEngine(spec, settings.policy, rng, true_spec.cost_model)
             engine.scheduler.on_wait_end = self._on_wait_end
             self._group.add_engine(engine, now)

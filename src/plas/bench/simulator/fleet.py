@@ -12,10 +12,10 @@ from typing import Any
 
 import msgspec
 
+from plas.bench.metadata import WorkloadMetadata
 from plas.bench.simulator.settings import SimulationSettings, WorkloadSource
 from plas.bench.simulator.shard import ShardSimulation, SimulationResult
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample, merge_timelines
-from plas.bench.workload import WorkloadMetadata
 from plas.runtime.garbage_collection import configure_garbage_collector
 from plas.runtime.huge_pages import build_huge_page_environment
 
@@ -121,8 +121,8 @@ def describe_simulation(
 ) -> dict[str, Any]:
     """Return the fields that a simulation adds to its JSON report."""
     load = metadata.load
-    if load and metadata.engine_count:
-        load = round(load * metadata.engine_count / settings.engine_count, 4)
+    if load and (engine_count := metadata.get_engine_count()):
+        load = round(load * engine_count / settings.engine_count, 4)
     engine_s = sum(
         SAMPLE_INTERVAL_S * sample.engine_count
         for index, sample in enumerate(result.timeline)
@@ -131,6 +131,7 @@ def describe_simulation(
     return {
         "workload": metadata,
         "load": load,
+        "model_engine_counts": settings.count_model_engines(),
         "engine_hours": engine_s / 3600,
         "policy": settings.policy.name,
         "settings": msgspec.to_builtins(settings),

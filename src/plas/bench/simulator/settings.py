@@ -2,12 +2,16 @@
 
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Self
 
 import msgspec
 
+from plas.bench.metadata import EngineProfile, ScoringWindow, WorkloadMetadata, divide_engines
+from plas.bench.outcomes import ModelService
 from plas.bench.scenarios.generator import GeneratedWorkload
-from plas.bench.workload import ScoringWindow, WorkloadMetadata, WorkloadProgram, read_workload
+from plas.bench.workload import WorkloadProgram, WorkloadSummary, read_workload
 from plas.protocol.cost_model import DEFAULT_COST_MODEL, MAX_NUM_SEQS, CostModel
+from plas.protocol.engines import SIMULATED_MODEL
 from plas.protocol.routing import choose_shard_count, locate_program
 from plas.protocol.settings import Limits, PolicySettings
 
@@ -57,28 +61,76 @@ class SimulationSettings(msgspec.Struct, frozen=True, kw_only=True):
     probe_tenant: str | None = None
     calls_per_program_id: int | None = None
     """The last two fields are as in `WorkloadMetadata`."""
+    model_weights: dict[str, float] = {}
+    """The models get the engines in this proportion. If it is empty, one model serves all calls."""
+    model_engines: dict[str, EngineProfile] = {}
+    """For each of these models, replaces the fields above that a profile has."""
+
+    def count_model_engines(self, shard: int = 0, shard_count: int = 1) -> dict[str, int]:
+        """Return the engines of each model in one of `shard_count` shards."""
+        counts = divide_engines(self.engine_count, self.model_weights or {SIMULATED_MODEL: 1})
+        return {model: len(range(shard, count, shard_count)) for model, count in counts.items()}
+
+    def get_engine_profile(self, model: str | None) -> EngineProfile:
+        return self.model_engines.get(model or "") or EngineProfile(
+            self.engine_speeds,
+            self.cost_model,
+            self.cache_tokens,
+            self.max_num_seqs,
+            self.engine_preset,
+        )
+
+    def resize_fleet(self, engine_count: int, shard_count: int | None = None) -> Self:
+        """Simulated shards share no engine, so there are at most as many as a model has engines."""
+        settings = msgspec.structs.replace(self, engine_count=engine_count)
+        limit = min(settings.count_model_engines().values())
+        shard_count = min(shard_count or choose_shard_count(engine_count), limit)
+        return msgspec.structs.replace(settings, shard_count=shard_count)
+
+
+def find_model_weights(path: Path, summary: WorkloadSummary) -> dict[str, float]:
+    """Without `model_engine_counts`, the models get engines in proportion to their service."""
+    if summary.metadata.model_engine_counts or summary.models == {None}:
+        return dict(summary.metadata.model_engine_counts)
+    service = ModelService(summary.metadata)
+    for program in read_workload(path):
+        service.add_program(program)
+    return service.compute_totals_s()
 
 
 def build_default_settings(
-    metadata: WorkloadMetadata, engine_count: int, engine_preset: str | None = None
+    metadata: WorkloadMetadata,
+    engine_count: int,
+    engine_preset: str | None = None,
+    model_weights: dict[str, float] | None = None,
 ) -> SimulationSettings:
     """Return the settings that a workload's `metadata` implies for `engine_count` engines.
 
-    An `engine_preset` replaces the recorded caches.
+    An `engine_preset` replaces the recorded caches, and `model_weights` the recorded proportion.
     """
+    model_engines = metadata.model_engines
+    if engine_preset:
+        model_engines = replace_profiles(model_engines, engine_preset=None, cache_tokens=None)
     return SimulationSettings(
         engine_count=engine_count,
         engine_preset=engine_preset or metadata.engine_preset or DEFAULT_PRESET,
         limits=Limits(context_tokens=metadata.context_tokens or Limits().context_tokens),
         engine_speeds=metadata.engine_speeds,
-        shard_count=choose_shard_count(engine_count),
         scoring=metadata.scoring,
         cost_model=metadata.cost_model,
         cache_tokens=None if engine_preset else metadata.cache_tokens,
         max_num_seqs=metadata.max_num_seqs or MAX_NUM_SEQS,
         probe_tenant=metadata.probe_tenant,
         calls_per_program_id=metadata.calls_per_program_id,
-    )
+        model_weights=model_weights or dict(metadata.model_engine_counts),
+        model_engines=model_engines,
+    ).resize_fleet(engine_count)
+
+
+def replace_profiles(
+    profiles: dict[str, EngineProfile], **fields: object
+) -> dict[str, EngineProfile]:
+    return {model: msgspec.structs.replace(item, **fields) for model, item in profiles.items()}
 
 
 WorkloadSource = Path | GeneratedWorkload

@@ -18,6 +18,7 @@ from plas.deploy.policies import create_policy
 from plas.engine.host.group import EngineGroup
 from plas.protocol.calls import CallState, Error
 from plas.protocol.engines import CommandFrame, Hello, ReportFrame
+from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.routing import build_program_key
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.scheduler.core.shard import Shard
@@ -46,6 +47,9 @@ class ShardSimulation:
         self.shard = Shard(
             index, settings.policy, settings.limits, TIME_SCALE, 0.0, create_policy=factory
         )
+        if settings.model_weights:
+            entries = (ModelEntry(name, accepts_any_name=False) for name in settings.model_weights)
+            self.shard.apply_model_table(ModelTable(1, tuple(entries)), 0.0)
         self.group = EngineGroup(index, "host", 1, TIME_SCALE, self._receive_from_host)
         programs = iterate_shard_programs(source, index, settings.shard_count)
         self._clients = SimulatedClients(programs, settings, self.shard.handle_request)
@@ -132,8 +136,9 @@ class ShardSimulation:
         sample.engine_count = self._engines.count_engines()
         self._timeline.append(sample)
         if (start_s := self._settings.engine_start_s) is not None:
-            desired_count = sum(pool.policy.get_desired_engine_count() for pool in self.shard.pools)
-            self._engines.follow_demand(desired_count, start_s, self._now)
+            for pool in self.shard.pools:
+                desired_count = pool.policy.get_desired_engine_count()
+                self._engines.follow_demand(pool.model, desired_count, start_s, self._now)
 
     def _end_run(self) -> None:
         """Record how long each open call has been waiting, so that starvation is reported."""

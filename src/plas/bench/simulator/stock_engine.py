@@ -26,7 +26,7 @@ class StockEngine(ServerEngine):
         self, spec: EngineSpec, settings: PolicySettings, limits: Limits, rng: random.Random
     ) -> None:
         info = ServerInfo(kind="vllm", model=spec.model, cache_tokens=spec.cache_tokens)
-        default_spec = EngineSpec(spec.engine, spec.name, spec.cache_tokens)
+        default_spec = EngineSpec(spec.engine, spec.name, spec.cache_tokens, model=spec.model)
         super().__init__(default_spec, info, self, settings=settings, limits=limits)
         self.spec.is_server = False  # A simulation has no prompt text for the shard to read.
         server_settings = PolicySettings(name="fcfs")

@@ -9,10 +9,10 @@ from pathlib import Path
 import msgspec
 from xxhash import xxh3_64_hexdigest
 
+from plas.bench.metadata import WorkloadMetadata
 from plas.bench.report import build_report, write_report
 from plas.bench.simulator.fleet import describe_simulation, open_worker_pool, simulate_fleet
 from plas.bench.simulator.settings import SimulationSettings, WorkloadSource
-from plas.bench.workload import WorkloadMetadata
 from plas.runtime.garbage_collection import configure_garbage_collector
 
 

@@ -8,12 +8,12 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from plas.bench.metadata import WorkloadMetadata
 from plas.bench.outcomes import compute_program_cost
 from plas.bench.scenarios.catalog import RateProfile
 from plas.bench.scenarios.generator import MAX_PROGRAM_COUNT
 from plas.bench.traces.limits import Adjustment
-from plas.bench.workload import PrefixPart, WorkloadMetadata, WorkloadProgram
-from plas.protocol.cost_model import CostModel
+from plas.bench.workload import PrefixPart, WorkloadProgram
 from plas.runtime.config import ConfigError
 
 _RATE_SAMPLE_COUNT = 100_000
@@ -49,14 +49,12 @@ def copy_program(program: WorkloadProgram, suffix: str) -> WorkloadProgram:
 def repeat_conversations(
     conversations: list[Conversation],
     service_s: float,
-    cost_model: CostModel,
+    engines: WorkloadMetadata,
     rng: np.random.Generator,
 ) -> Iterator[Conversation]:
     """Yield copies of the conversations, in random order, until they offer `service_s`."""
     originals = [conversation.programs for conversation in conversations]
-    costs_s = [
-        sum(compute_program_cost(p, cost_model).service_s for p in item) for item in originals
-    ]
+    costs_s = [sum(compute_program_cost(p, engines).service_s for p in item) for item in originals]
     if service_s / sum(costs_s) * sum(map(len, originals)) > MAX_PROGRAM_COUNT:
         raise ConfigError(f"--load needs more than the limit of {MAX_PROGRAM_COUNT:,} programs")
     for copy_index in count():

@@ -6,11 +6,10 @@ from itertools import pairwise
 
 import msgspec
 
+from plas.bench.metadata import Identifier, Seconds
 from plas.bench.traces.limits import Adjustment, ImportLimits
 from plas.bench.workload import (
-    Identifier,
     PrefixPart,
-    Seconds,
     TokenCount,
     WorkloadCall,
     WorkloadProgram,

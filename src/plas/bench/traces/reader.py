@@ -14,12 +14,13 @@ from typing import Annotated, TypeVar
 
 import msgspec
 
+from plas.bench.metadata import WorkloadMetadata
 from plas.bench.traces.arrivals import Conversation
 from plas.bench.traces.claude_code import Trace, TraceConverter
 from plas.bench.traces.identifiers import IdentifierRegistry
 from plas.bench.traces.limits import Adjustment, ImportLimits
 from plas.bench.traces.mooncake import MooncakeRequest, convert_requests
-from plas.bench.workload import WorkloadMetadata, WorkloadProgram, validate_calls
+from plas.bench.workload import ModelResolver, WorkloadProgram, validate_calls
 from plas.runtime.config import ConfigError
 
 T = TypeVar("T")
@@ -107,6 +108,7 @@ def _convert_document(
         for program in convert_requests(requests, name, limits, counts):
             yield Conversation([program], has_absolute_times=True)
     elif '"program_id"' in first_line:
+        resolver = ModelResolver()
         for item in _decode_lines(text, _program_decoder.decode):
             programs = item if isinstance(item, list) else [item]
             conversation = Conversation(programs, programs is not item, programs[0].metadata)
@@ -116,6 +118,7 @@ def _convert_document(
                 )
             for program in programs:
                 validate_calls(program)
+                resolver.resolve_models(program)
                 program.metadata = None
             yield conversation
     else:
@@ -160,15 +163,19 @@ def find_recorded_engines(conversations: Iterable[Conversation]) -> WorkloadMeta
             cache_tokens=item.cache_tokens,
             max_num_seqs=item.max_num_seqs,
             engine_preset=item.engine_preset,
+            model_engines=item.model_engines,
         )
         for item in recordings
     } - {WorkloadMetadata()}
     if len(descriptions) > 1:
         raise ConfigError(
             "the workloads were recorded on engines with different `cost_model`, `cache_tokens`, "
-            "`max_num_seqs`, `engine_speeds` or `engine_preset`; remove "
+            "`max_num_seqs`, `engine_speeds`, `engine_preset` or `model_engines`; remove "
             "`metadata` from all files but one"
         )
     engines = descriptions.pop() if descriptions else WorkloadMetadata()
     context_tokens = max((item.context_tokens or 0 for item in recordings), default=0)
-    return msgspec.structs.replace(engines, context_tokens=context_tokens or None)
+    counts = sum((Counter(item.model_engine_counts) for item in recordings), Counter[str]())
+    return msgspec.structs.replace(
+        engines, context_tokens=context_tokens or None, model_engine_counts=dict(counts)
+    )

@@ -1,7 +1,7 @@
 """Builds workload programs from the calls that a running fleet has recorded."""
 
 from bisect import bisect_right, insort
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 
 from plas.bench.traces.shared_text import Overlap, build_call_prefixes
@@ -24,7 +24,7 @@ def _find_common_segments(calls: list[RecordedCall]) -> bytes:
 def _find_overlap(
     calls: list[RecordedCall], call: RecordedCall, parent: int | None, previous: int | None
 ) -> Overlap:
-    """Without a parent, the cached tokens are taken to be those of the `previous` result."""
+    """Without a parent, the cached tokens count as those of the model's `previous` result."""
     if parent is not None:
         source = calls[parent]
         is_extension = call.prompt_tokens >= source.prompt_tokens + source.output_tokens
@@ -34,8 +34,15 @@ def _find_overlap(
     return Overlap(previous, min(call.cached_tokens, calls[previous].prompt_tokens))
 
 
+def _find_last_result(
+    completions: list[tuple[float, int]], call: RecordedCall, index: int
+) -> int | None:
+    count = bisect_right(completions, (call.submitted_at, index))
+    return completions[count - 1][1] if count else None
+
+
 def _convert_calls(
-    calls: list[RecordedCall], program_id: str, prefix: tuple[PrefixPart, ...]
+    calls: list[RecordedCall], program_id: str, prefix: tuple[PrefixPart, ...], names_models: bool
 ) -> list[WorkloadCall]:
     """Convert the calls of one program, which are in the order of their submission.
 
@@ -44,12 +51,13 @@ def _convert_calls(
     """
     indexes: dict[str, int] = {}
     completions: list[tuple[float, int]] = []
+    model_completions: defaultdict[str, list[tuple[float, int]]] = defaultdict(list)
     overlaps, converted_calls = [], []
     for index, call in enumerate(calls):
         dependencies = {indexes[i] for i in (*call.depends_on, call.parent) if i and i in indexes}
-        previous = None
-        if completed_count := bisect_right(completions, (call.submitted_at, index)):
-            dependencies.add(previous := completions[completed_count - 1][1])
+        if (last_result := _find_last_result(completions, call, index)) is not None:
+            dependencies.add(last_result)
+        previous = _find_last_result(model_completions[call.model], call, index)
         ready_at = max((calls[i].completed_at for i in dependencies), default=calls[0].submitted_at)
         overlaps.append(_find_overlap(calls, call, indexes.get(call.parent or ""), previous))
         converted_calls.append(
@@ -60,10 +68,12 @@ def _convert_calls(
                 delay_s=round(max(0.0, call.submitted_at - ready_at), 3),
                 new_tokens=call.prompt_tokens,
                 output_tokens=max(1, call.output_tokens),
+                model=call.model if names_models else None,
             )
         )
         indexes[call.call_id] = index
         insort(completions, (call.completed_at, index))
+        insort(model_completions[call.model], (call.completed_at, index))
 
     prefixes = build_call_prefixes(program_id, prefix, overlaps)
     for index, (converted, overlap) in enumerate(zip(converted_calls, overlaps, strict=True)):
@@ -80,14 +90,14 @@ def _convert_calls(
 def convert_recording(recorded_calls: Iterable[RecordedCall]) -> Iterator[WorkloadProgram]:
     """Yield the programs in the order of their arrival, with new program, call and prefix IDs.
 
-    A program that began before the recording arrives with its first recorded call. A program ID
-    names one program in each model.
+    A program that began before the recording arrives with its first recorded call. Calls name
+    their model if there are several.
     """
-    calls_by_program: dict[tuple[str, str, str], dict[int, RecordedCall]] = {}
+    calls_by_program: dict[tuple[str, str], dict[int, RecordedCall]] = {}
+    models = set()
     for call in recorded_calls:
-        calls_by_program.setdefault((call.tenant, call.program_id, call.model), {})[call.index] = (
-            call
-        )
+        calls_by_program.setdefault((call.tenant, call.program_id), {})[call.index] = call
+        models.add(call.model)
     programs = [[calls[index] for index in sorted(calls)] for calls in calls_by_program.values()]
     programs.sort(key=lambda calls: calls[0].submitted_at)
     program_prefixes = [_list_prefixes(_find_common_segments(calls)) for calls in programs]
@@ -107,5 +117,5 @@ def convert_recording(recorded_calls: Iterable[RecordedCall]) -> Iterator[Worklo
             tenant=calls[0].tenant,
             arrival_s=round(calls[0].submitted_at - programs[0][0].submitted_at, 3),
             prefix=tuple(parts),
-            calls=_convert_calls(calls, f"p{number}", tuple(parts)),
+            calls=_convert_calls(calls, f"p{number}", tuple(parts), len(models) > 1),
         )
