@@ -70,6 +70,9 @@ def plan_recovery(config: ClusterConfig, evidence: Evidence, now_ms: int) -> Rec
     plan = RecoveryPlan(fit.slot_map, {*problems, *evidence.idle_cells, *fit.discarded_counts})
     plan.findings += [(Loss.ANY, f"cell {cell} is given up") for cell in evidence.lost_cells]
     plan.findings += [(loss, f"cell {cell}: {text}") for cell, (loss, text) in problems.items()]
+    for cell in sorted(set(evidence.idle_cells) - problems.keys()):
+        text = f"cell {cell} does not serve; its store counts as current, whatever a witness knows"
+        plan.findings.append((Loss.NONE, text))
     for cell, count in fit.unclaimed_counts.items():
         text = f"no store has {_format_share(count, base)}, which belong to cell {cell}"
         plan.findings.append((Loss.ANY, f"{text}; their programs are lost"))
