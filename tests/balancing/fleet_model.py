@@ -18,6 +18,7 @@ class Engine:
     speed: float = 1.0
     context_tokens: int = 1000
     is_server: bool = False
+    variants: tuple = ()
 
 
 class FleetModel:
@@ -25,6 +26,7 @@ class FleetModel:
         self.slot_map = build_initial_map([CellEntry(shard_count)] * cell_count)
         self.shards = list_shards(self.slot_map.cells)
         self.engines, self.demands, self.orders = {}, {}, []
+        self.variant_needs = {}
         self.unreachable_cells = set()
         """Pairs of a host's cell, and a cell to which it cannot connect."""
         self.balancer, self.now = Balancer(), 0.0
@@ -55,12 +57,15 @@ class FleetModel:
         return self.orders[first_index:]
 
     def build_report(self):
-        pools = {shard: PoolReport([], self.demands.get(shard, {})) for shard in self.shards}
+        pools = {
+            shard: PoolReport([], self.demands.get(shard, {}), self.variant_needs.get(shard, {}))
+            for shard in self.shards
+        }
         for name, engine in self.engines.items():
             fields = engine.cell, engine.speed, engine.context_tokens, engine.is_server
             for shard in engine.shards:
                 item = AttachedEngine(
-                    name, f"host-{engine.cell}", *fields, shard != engine.shards[0]
+                    name, f"host-{engine.cell}", *fields, shard != engine.shards[0], engine.variants
                 )
                 pools[shard].engines.append(item)
         return LoadReport([ShardReport(shard, {MODEL: pool}) for shard, pool in pools.items()])

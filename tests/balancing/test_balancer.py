@@ -45,6 +45,19 @@ def test_every_shard_gets_the_longest_context():
     assert fleet.engines["engine-5"].shards == [(2, 0), (0, 0), (1, 0)]
 
 
+def test_shard_has_the_engines_of_a_variant_for_as_long_as_it_needs_them():
+    fleet = build_fleet(3, 0)
+    fleet.add_engines((1, 0), 3, variants=("sql",))
+    fleet.variant_needs[0, 0] = {"sql": 2, "unloaded": 1}
+    fleet.run_for(2)
+    assert fleet.reply.models[MODEL].variants == ("sql",)
+    assert fleet.count_loans() == 2
+    assert not fleet.run_for(SETTLE_S)
+    fleet.variant_needs.clear()
+    fleet.run_for(2)
+    assert fleet.count_loans() == 0
+
+
 def test_cell_without_engines_borrows_at_once_and_then_gets_its_quota():
     fleet = build_fleet(8, 8, 8, 0)
     fleet.run_for(1)

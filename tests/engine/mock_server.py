@@ -62,6 +62,8 @@ class MockServer:
     def __init__(self, port: int) -> None:
         self.url = f"http://127.0.0.1:{port}"
         self.model: dict[str, Any] = {"id": "mock", "max_model_len": CONTEXT_TOKENS}
+        self.adapters: list[dict[str, Any]] = []
+        """The further entries of `/v1/models`."""
         self.response_model: str | None = None
         self.documents: dict[str, str] = {}
         """The bodies of further GET routes, by path."""
@@ -114,7 +116,7 @@ class MockServer:
         await runner.cleanup()
 
     async def _list_models(self, _request: web.Request) -> web.Response:
-        return web.json_response({"data": [self.model]}, status=self.models_status)
+        return web.json_response({"data": [self.model, *self.adapters]}, status=self.models_status)
 
     async def _get_document(self, request: web.Request) -> web.Response:
         text = self.documents.get(request.path)

@@ -137,6 +137,15 @@ def test_sglang_is_recognized(server):
     assert ["--tool-call-parser" in warning for warning in info.warnings] == [True]
 
 
+@pytest.mark.parametrize(
+    ("owner", "expected"),
+    [("vllm", {"sql": "sql"}), ("sglang", {"sql": "mock:sql", "mock:sql": "mock:sql"})],
+)
+def test_adapter_is_requested_in_the_form_of_its_server(server, owner, expected):
+    server.model["owned_by"], server.adapters = owner, [{"id": "sql", "parent": "mock"}]
+    assert run_discovery(server).variants == expected
+
+
 @pytest.mark.parametrize(("cache_tokens", "expected"), [(4096, 4090), (32_768, 8192)])
 def test_context_of_sglang_is_limited_by_its_cache(server, cache_tokens, expected):
     server.model |= {"owned_by": "sglang", "max_model_len": 8192}

@@ -10,9 +10,11 @@ import pytest
 from plas.engine.adapter import health
 from plas.engine.adapter.chunks import Completion
 from plas.engine.adapter.client import ServerClient, ServerError
-from plas.engine.adapter.discovery import fetch_model
+from plas.engine.adapter.discovery import Model, fetch_model
 from tests.engine.helpers import TIMEOUT_S
 from tests.engine.server_harness import Harness
+
+MODELS = [Model("m")]
 
 
 def create_breaker():
@@ -43,7 +45,12 @@ def test_probe_reaches_the_server_that_gets_new_connections():
 
 def test_result_does_not_wait_for_the_probe_of_another(monkeypatch):
     barrier = asyncio.Barrier(2)
-    monkeypatch.setattr(health, "fetch_model", probe := Mock(side_effect=lambda *_: barrier.wait()))
+
+    async def answer_probe(*_):
+        await barrier.wait()
+        return MODELS
+
+    monkeypatch.setattr(health, "fetch_models", probe := AsyncMock(side_effect=answer_probe))
 
     async def check_completions():
         breaker = create_breaker()
@@ -57,7 +64,7 @@ def test_result_does_not_wait_for_the_probe_of_another(monkeypatch):
 def test_result_after_a_hung_probe_gets_its_own(monkeypatch):
     timeout = ServerError("timeout")
     timeout.__cause__ = TimeoutError()
-    monkeypatch.setattr(health, "fetch_model", probe := AsyncMock(side_effect=[timeout, None]))
+    monkeypatch.setattr(health, "fetch_models", probe := AsyncMock(side_effect=[timeout, MODELS]))
 
     async def check_completions():
         breaker = create_breaker()
@@ -74,8 +81,9 @@ def test_results_share_a_probe_that_starts_after_them_and_outlasts_a_cancellatio
     async def answer_probe(*_):
         is_started.set()
         await can_answer.wait()
+        return MODELS
 
-    monkeypatch.setattr(health, "fetch_model", probe := AsyncMock(side_effect=answer_probe))
+    monkeypatch.setattr(health, "fetch_models", probe := AsyncMock(side_effect=answer_probe))
 
     async def check_completions():
         breaker = create_breaker()
@@ -94,7 +102,7 @@ def test_results_share_a_probe_that_starts_after_them_and_outlasts_a_cancellatio
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only the probe shows another model")
 def test_slow_probe_does_not_delay_a_result(monkeypatch):
-    monkeypatch.setattr(health, "fetch_model", lambda *_: asyncio.Event().wait())
+    monkeypatch.setattr(health, "fetch_models", lambda *_: asyncio.Event().wait())
 
     async def check_completion():
         await asyncio.wait_for(create_breaker().find_wrong_model(Completion()), 0.1)

@@ -88,3 +88,11 @@ def test_slow_server_returns_only_attempts_that_can_move():
         assert [result.attempt_id for result in results] == expected_ids
     assert {result.outcome for result in results} == {"aborted"}
     assert sorted(harness.open_requests) == [2, 3, 4, 5]
+
+
+def test_variant_shares_no_cached_context_with_its_model():
+    harness, shared_tokens = Harness(), []
+    for attempt_id, variant in enumerate(["", "sql", "sql", ""]):
+        harness.dispatch_call(attempt_id, prompt=pack_segment(0, 1000), variant=variant)
+        shared_tokens.append(harness.complete_request(attempt_id).shared_tokens)
+    assert shared_tokens == [0, 0, 1000, 1000]

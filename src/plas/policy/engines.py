@@ -192,22 +192,26 @@ class EnginePool:
         return not self._is_restricted(call) or load in self.list_eligible(call)
 
     def _is_restricted(self, call: OpenCall) -> bool:
-        """Return whether some engine cannot hold `call`, or has failed it before."""
+        """Return whether some engine cannot run `call`, or has failed it before."""
         return (
             call.prompt_tokens >= self._min_context_tokens
             or call.min_context_tokens > 0
             or call.avoided_engines != ()
+            or call.record.variant != ""
         )
 
     def list_eligible(self, call: OpenCall) -> list[EngineLoad]:
         """Return the engines for `call`. If none can hold it, any may report that to the client."""
         if not self._is_restricted(call):
             return self.loads
+        loads = self.loads
+        if variant := call.record.variant:
+            loads = [load for load in loads if variant in load.spec.variants] or loads
         loads = [
             load
-            for load in self.loads
+            for load in loads
             if call.min_context_tokens < (load.spec.context_tokens or math.inf)
-        ] or self.loads
+        ] or loads
         tokens = max(call.prompt_tokens, call.min_context_tokens)
         loads = [load for load in loads if tokens < get_context_limit(load.spec)] or loads
         return [load for load in loads if load.spec.name not in call.avoided_engines] or loads

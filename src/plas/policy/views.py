@@ -55,6 +55,8 @@ class CallRecord(Protocol):
     parent: str | None
     depends_on: tuple[str, ...]
     sampling: Sampling
+    variant: str
+    """If not empty, only an engine with this among its `EngineSpec.variants` runs the call."""
     output_tokens: int
     """The checkpointed output, which the next attempt prefills."""
 

@@ -22,6 +22,7 @@ class AttachedEngine(msgspec.Struct, array_like=True, gc=False):
     context_tokens: int
     is_server: bool = False
     is_borrowed: bool = False
+    variants: tuple[str, ...] = ()
 
 
 class PoolReport(msgspec.Struct, array_like=True, gc=False):
@@ -30,6 +31,8 @@ class PoolReport(msgspec.Struct, array_like=True, gc=False):
     demands: dict[int, float] = {}
     """For each context length of `engines`: how many engines the queued and running calls that need
     at least that length would fill. The shortest length has the key 0, and counts all calls."""
+    variant_needs: dict[str, int] = {}
+    """For each variant with recent calls, the number of engines that these would fill."""
 
 
 class ShardReport(msgspec.Struct, array_like=True, gc=False):
@@ -61,6 +64,7 @@ class ModelSummary(msgspec.Struct, array_like=True, frozen=True, gc=False):
     context_tokens: int = 0
     """The longest of their contexts."""
     has_servers: bool = False
+    variants: tuple[str, ...] = ()
 
 
 class BalancerReply(Message):

@@ -454,6 +454,8 @@ class ShardStats(Reply):
     """The only model that these statistics cover, or empty if they cover several or none."""
     context_tokens: int = 0
     """The longest context that an engine of the shard and `Limits.context_tokens` allow."""
+    variants: list[str] = []
+    """The further names that the fleet's servers of `model` list."""
     pools: list["ShardStats"] = []
     """If the shard serves several models, the same statistics for each of them.
 

@@ -79,6 +79,8 @@ class EngineSpec(msgspec.Struct, array_like=True, gc=False):
     """A step takes at least this share of its predicted time. It is 0 for an unmeasured server."""
     cell: int = 0
     """That of its host. The engine can serve the shards of any cell."""
+    variants: tuple[str, ...] = ()
+    """The further names that a real server lists, such as those of LoRA adapters."""
 
 
 class Command(Message):
@@ -116,6 +118,8 @@ class Dispatch(Command):
     """The earlier attempts that were aborted while a real server ran their request."""
     model_name: str = ""
     """The name under which the client has requested the model, or empty."""
+    variant: str = ""
+    """`model_name`, if it is known to be one of some engine's `EngineSpec.variants`."""
 
 
 class Grant(Command):
@@ -255,6 +259,9 @@ class Progress(Work):
 CONTEXT_OVERFLOW_PREFIX = "context_limit_exceeded: "
 """Starts the cause of a failure if the prompt exceeds the engine's context length."""
 
+UNLISTED_VARIANT_CAUSE = "no server lists the requested model"
+"""The cause of a failure if the engine lacks `Finished.variant`."""
+
 SERVER_QUEUE_CAUSE = "the server queued the request"
 
 OVERLOAD_STATUSES = (429, 503)
@@ -305,6 +312,8 @@ class Finished(Work):
     """The JSON of a real server's `AnswerDetails`, or empty."""
     was_rejected: bool = False
     """A real server answered an earlier request of this attempt with 429 or 503."""
+    variant: str = ""
+    """That of `Dispatch`, which the host can have set."""
 
 
 class EngineStatus(Report):

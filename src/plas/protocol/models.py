@@ -3,7 +3,7 @@
 The table is part of the slot map, so one compare-and-set decides each version for all cells.
 """
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from fnmatch import fnmatchcase
 
 import msgspec
@@ -48,8 +48,13 @@ class ModelTable(msgspec.Struct, array_like=True, frozen=True):
         return next((index for index, model in enumerate(self.models) if model.name == name), 0)
 
 
-def find_model(models: Sequence[ModelEntry], requested_name: str) -> int | None:
-    """Return the index of the model with that name, or else with the longest matching alias."""
+def find_model(
+    models: Sequence[ModelEntry], requested_name: str, variants: Sequence[Container[str]] = ()
+) -> int | None:
+    """Return the index of the model that has the name, exactly that alias, or that variant.
+
+    Otherwise the longest matching glob decides. `variants` has the indexes of `models`.
+    """
     served = {index: model for index, model in enumerate(models) if not model.is_retired}
     for index, model in served.items():
         if model.name == requested_name:
@@ -59,9 +64,12 @@ def find_model(models: Sequence[ModelEntry], requested_name: str) -> int | None:
     if not requested_name and len(served) == 1:
         return min(served)
     matches = [
-        (alias != requested_name, -len(alias), index)
+        (0 if alias == requested_name else 2, -len(alias), index)
         for index, model in served.items()
         for alias in model.aliases
         if fnmatchcase(requested_name, alias)
     ]
+    matches += (
+        (1, 0, i) for i, names in enumerate(variants) if i in served and requested_name in names
+    )
     return min(matches)[-1] if matches else None

@@ -207,6 +207,7 @@ class Attempt:
             output_tokens=output.completion.final_token_count or output.completion.token_count,
             details=output.encode_details(is_continuation),
             was_rejected=self.was_rejected,
+            variant=self.dispatch.variant,
         )
 
     def _bound_service_us(self, prompt_tokens: int) -> int:

@@ -56,6 +56,8 @@ class Conversation(msgspec.Struct, gc=False):
     """Each item is one JSON object, or several that are separated by commas."""
     tools: msgspec.Raw | None = None
     options: dict[str, msgspec.Raw] = {}
+    variant_model: str = ""
+    """If not empty, the `model` that selects a variant on the server."""
     max_prompt_tokens: int | None = None
     """An upper bound of the server's count, or None if the prompt has a media part."""
     has_media_uuid: bool = False

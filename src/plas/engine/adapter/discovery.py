@@ -55,6 +55,8 @@ class _ModelMetadata(msgspec.Struct):
 class Model(msgspec.Struct):
     id: str
     owned_by: str | None = None
+    parent: object = None
+    """The base model of a LoRA adapter."""
     max_model_len: int | None = None
     """The context length, as vLLM and SGLang state it."""
     meta: _ModelMetadata | None = None
@@ -100,6 +102,11 @@ class _LlamaCompletion(msgspec.Struct):
 
 async def fetch_model(client: ServerClient, *model_ids: str) -> Model:
     """Return the server's first model, of those in `model_ids` if any. Raises `ServerError`."""
+    return select_model(await fetch_models(client), *model_ids)
+
+
+async def fetch_models(client: ServerClient) -> list[Model]:
+    """Raises `ServerError`."""
     try:
         # An open connection can stay with the old server after its address has been switched.
         body = await client.fetch("/v1/models", keeps_alive=False)
@@ -108,12 +115,28 @@ async def fetch_model(client: ServerClient, *model_ids: str) -> Model:
         raise ServerError(f"/v1/models is not a list of models: {error}") from error
     if not models:
         raise ServerError("/v1/models lists no model")
-    for model in models:
+    return models
+
+
+def select_model(models: list[Model], *model_ids: str) -> Model:
+    """Prefer a model that is no adapter. Raises `ModelMismatchError`."""
+    for model in sorted(models, key=lambda model: model.parent is not None):
         if model.id in model_ids or not model_ids:
             return model
     raise ModelMismatchError(
         f"it serves {[model.id for model in models]}, and not one of {list(model_ids)}"
     )
+
+
+def list_variants(models: list[Model], info: ServerInfo) -> dict[str, str]:
+    """Return `ServerInfo.variants`."""
+    variants = {}
+    for model in (model for model in models if model.id not in ("", info.model)):
+        variants[model.id] = model.id
+        if info.kind == "sglang" and model.parent:  # It answers any other form with the base model.
+            qualified_name = f"{model.parent}:{model.id}"
+            variants[model.id] = variants[qualified_name] = qualified_name
+    return variants
 
 
 async def discover_server(
@@ -140,6 +163,7 @@ async def discover_server(
     if info.kind == reported_kind != "generic":
         info.response_model = (await send_plain_probe(client, info)).model
         await _test_options(client, info)
+    info.variants = list_variants(await fetch_models(client), info)
     info.cache_tokens = settings.cache_tokens or info.cache_tokens
     info.max_num_seqs = settings.concurrency or info.max_num_seqs
     if info.cache_tokens is None:

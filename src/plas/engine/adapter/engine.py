@@ -43,6 +43,7 @@ from plas.protocol.engines import (
     Work,
 )
 from plas.protocol.priority import PREEMPTED_CAUSE, WAIT_TIMEOUT_CAUSE
+from plas.protocol.segments import build_namespace_segment
 from plas.protocol.settings import Limits, PolicySettings
 
 PACING_INTERVAL_S = 0.1
@@ -131,6 +132,8 @@ class ServerEngine:
 
     def accept_conversation(self, attempt_id: int, conversation: Conversation, now: float) -> None:
         attempt = self._attempts[attempt_id]
+        if variant := attempt.dispatch.variant:  # The server caches its contexts separately.
+            attempt.dispatch.prompt = build_namespace_segment(variant) + attempt.dispatch.prompt
         attempt.conversation, max_tokens = conversation, attempt.dispatch.sampling.max_tokens
         limit_tokens = attempt.dispatch.sampling.get_context_limit(self.limits.context_tokens)
         attempt.has_requested_limit = max_tokens < limit_tokens
@@ -222,6 +225,10 @@ class ServerEngine:
         """A suspected server gets no new requests, and its open ones go on."""
         self.is_suspected, self._next_review_at = is_suspected, now
         self.advance(now)
+
+    def set_variants(self, variants: tuple[str, ...], now: float) -> None:
+        self._status_reporter.variants = variants
+        self._report_status()
 
     def back_off(self, duration_s: float, now: float) -> None:
         """Treat the server as full for `duration_s`."""

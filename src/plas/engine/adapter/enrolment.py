@@ -30,6 +30,7 @@ from plas.protocol.calls import PromptPart
 from plas.protocol.engines import (
     CONTEXT_OVERFLOW_PREFIX,
     OVERLOAD_STATUSES,
+    UNLISTED_VARIANT_CAUSE,
     CountPrompt,
     Dispatch,
     EngineSpec,
@@ -72,6 +73,7 @@ class Enrolment:
         self._host = host
         self._client = client
         self._info = info
+        self._model = model
         self._breaker = CircuitBreaker(
             host, self.engine, client, info=info, model=model, stall_timeout_s=stall_timeout_s
         )
@@ -93,6 +95,7 @@ class Enrolment:
     async def serve(self) -> ServerError:
         """Join the host and serve until a fault, which is returned."""
         async with self._task_group:
+            self._model.record_variants(self._info)
             self._host.add_engine(self.engine)
             subscription = self._task_group.create_task(self._subscribe_to_events())
             polling = self._task_group.create_task(self._follow_load())
@@ -181,9 +184,14 @@ class Enrolment:
             dispatch.prompt_parts = b""  # The host keeps the dispatch until it is acknowledged.
         else:
             parts = (await self._host.fetch_prompt(dispatch)).parts
+        if self._model.is_variant(self._info, dispatch.model_name):
+            dispatch.variant = dispatch.model_name
+        if self._reject_unlisted_variant(dispatch):
+            return
         try:
             is_vllm = self._info.kind == "vllm"
             conversation = assemble_conversation(parts, dispatch.sampling.options, is_vllm)
+            conversation.variant_model = self._info.variants.get(dispatch.variant, "")
             if budget_tokens := dispatch.sampling.thinking_budget_tokens:
                 conversation.options.setdefault(BUDGET_OPTION, msgspec.Raw(b"%d" % budget_tokens))
             if self._info.kind != "llama.cpp":  # It accepts any `max_tokens`.
@@ -219,7 +227,10 @@ class Enrolment:
                 self._end_operation(attempt_id, answer)
             else:
                 self.engine.fail_request(attempt_id, extent, self._host.clock.get_time())
-                await self._handle_error(attempt_id, error)
+                if dispatch.variant and error.status in (400, 404):
+                    await self._breaker.refresh_model_list()
+                if not self._reject_unlisted_variant(dispatch):
+                    await self._handle_error(attempt_id, error)
         else:
             await self._complete_request(dispatch, request)
 
@@ -228,8 +239,11 @@ class Enrolment:
         completion = self.engine.requests.by_attempt[attempt_id].attempt.output.completion
         budget_tokens = dispatch.sampling.thinking_budget_tokens or 0
         rejection = request.conversation.budget_rejection
-        if error := await self._breaker.find_wrong_model(completion):
+        if error := await self._breaker.find_wrong_model(completion, dispatch.variant):
             self._end_attempt(attempt_id, "aborted", f"the server failed: {error}")
+        elif not dispatch.variant and self._model.is_variant(self._info, dispatch.model_name):
+            dispatch.variant = dispatch.model_name
+            self._end_attempt(attempt_id, "aborted", "a server now lists the requested name")
         elif rejection and completion.count_reasoning_tokens() > budget_tokens:
             reason = f"the reasoning exceeds budget_tokens ({budget_tokens}), which the server"
             self.engine.fail_request(attempt_id, "complete", self._host.clock.get_time())
@@ -237,6 +251,12 @@ class Enrolment:
         else:
             self._busy_counts.pop(attempt_id, None)
             self._end_operation(attempt_id, partial(self.engine.complete_request, attempt_id))
+
+    def _reject_unlisted_variant(self, dispatch: Dispatch) -> bool:
+        """Return whether the attempt has ended because the server lacks its variant."""
+        if is_unlisted := dispatch.variant not in ("", *self._info.variants):
+            self._end_attempt(dispatch.attempt_id, "failed", UNLISTED_VARIANT_CAUSE, 404)
+        return is_unlisted
 
     async def _stream_completion(self, dispatch: Dispatch, request: Request) -> None:
         engine, attempt_id, task = self.engine, dispatch.attempt_id, asyncio.current_task()

@@ -4,6 +4,9 @@ from collections.abc import Callable
 
 from plas.engine.adapter.client import ServerClient
 from plas.engine.adapter.discovery import Model, ModelMismatchError, fetch_model
+from plas.engine.adapter.server_info import ServerInfo
+
+MAX_VARIANT_COUNT = 4096
 
 
 class FleetModel:
@@ -17,6 +20,16 @@ class FleetModel:
     ) -> None:
         self._configured_name = configured_name
         self._list_fleet_models = list_fleet_models
+        self._variants: dict[tuple[str, str], None] = {}
+
+    def record_variants(self, info: ServerInfo) -> None:
+        """Remember them for the host's other servers, since shards learn of them only later."""
+        self._variants |= dict.fromkeys((info.model, name) for name in info.variants)
+        self._variants = dict.fromkeys(list(self._variants)[-MAX_VARIANT_COUNT:])
+
+    def is_variant(self, info: ServerInfo, name: str) -> bool:
+        """Return whether a server of this host has listed `name` beside the model of `info`."""
+        return name in info.variants or (info.model, name) in self._variants
 
     def check_name(self, name: str | None) -> None:
         """Raise `ModelMismatchError` if `name` is not None and the fleet has only other models."""

@@ -21,9 +21,12 @@ from plas.engine.adapter.canary import (
 from plas.engine.adapter.chunks import Completion
 from plas.engine.adapter.client import ServerClient, ServerError
 from plas.engine.adapter.discovery import (
+    Model,
     ModelMismatchError,
     ProbeRejectedError,
-    fetch_model,
+    fetch_models,
+    list_variants,
+    select_model,
     send_probe_variants,
 )
 from plas.engine.adapter.engine import ServerEngine
@@ -74,7 +77,7 @@ class CircuitBreaker:
         self._has_answered = False
         self._has_failure = asyncio.Event()
         self._check_result: asyncio.Future[bool] = asyncio.Future()
-        self._model_probe = SharedProbe(self._fetch_model_list_error)
+        self._model_probe = SharedProbe(self._fetch_model_list)
 
     async def check_health(self) -> bool:
         """Return whether the server works, so that a failure was the request's own.
@@ -84,15 +87,25 @@ class CircuitBreaker:
         self._has_failure.set()
         return await asyncio.shield(self._check_result)
 
-    async def find_wrong_model(self, completion: Completion) -> ServerError | None:
+    async def find_wrong_model(
+        self, completion: Completion, variant: str = ""
+    ) -> ServerError | None:
         """Return an error if the response can be that of another model."""
         self._has_answered = True
         info, name = self._info, completion.model
-        if info.response_model and name not in ("", info.model, info.response_model):
+        if (
+            info.response_model
+            and not variant
+            and name not in ("", info.model, info.response_model)
+        ):
             return self._disqualify(ModelMismatchError(f"it has answered with the model {name!r}"))
         # A server can repeat the request's `model`, and a proxy can name any of its deployments.
-        error = await self._model_probe.fetch_result()
-        return self._disqualify(error) if isinstance(error, ModelMismatchError) else None
+        error = await self.refresh_model_list()
+        return error if isinstance(error, ModelMismatchError) else None
+
+    async def refresh_model_list(self) -> ServerError | None:
+        """Update `ServerInfo.variants` with a probe that starts after this call."""
+        return self._apply_model_list(await self._model_probe.fetch_result())
 
     async def find_general_rejection(self) -> ServerError | None:
         """Return an error if the server rejects all requests, and another can take its calls."""
@@ -244,15 +257,25 @@ class CircuitBreaker:
         return requests.has_silent_decode(self._host.clock.get_time())
 
     async def _probe_model_list(self) -> ServerError | None:
-        error = await self._fetch_model_list_error()
-        return self._disqualify(error) if isinstance(error, ModelMismatchError) else error
+        return self._apply_model_list(await self._fetch_model_list())
 
-    async def _fetch_model_list_error(self) -> ServerError | None:
+    async def _fetch_model_list(self) -> list[Model] | ServerError:
         try:
             self._model.check_name(self._info.model)
-            await fetch_model(self._client, self._info.model)
+            select_model(models := await fetch_models(self._client), self._info.model)
         except ServerError as error:
             return error
+        return models
+
+    def _apply_model_list(self, result: list[Model] | ServerError) -> ServerError | None:
+        if isinstance(result, ServerError):
+            return self._disqualify(result) if isinstance(result, ModelMismatchError) else result
+        if (variants := list_variants(result, self._info)) != self._info.variants:
+            self._info.variants = variants
+            self._model.record_variants(self._info)
+            self._host.update_engine(
+                self._engine, partial(self._engine.set_variants, tuple(variants))
+            )
         return None
 
     def _disqualify(self, error: ServerError) -> ServerError:

@@ -43,7 +43,7 @@ def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) 
         messages = isolate_media_cache(messages, tenant_salt)
     body: dict[str, Any] = {
         **conversation.options,
-        "model": info.model,
+        "model": conversation.variant_model or info.model,
         "messages": messages,
         "stream": request.is_streamed,
     }

@@ -27,6 +27,8 @@ class ServerInfo(msgspec.Struct, kw_only=True):
     model: str
     response_model: str = ""
     """The name in the response to a test request, if there was one. It can be an alias."""
+    variants: dict[str, str] = {}
+    """For each further name that the server lists now, the `model` of a request for it."""
     context_tokens: int | None = None
     default_max_tokens: int | None = None
     """The `--n-predict` of llama.cpp, which a request's `max_tokens` overrides."""
@@ -56,6 +58,7 @@ class ServerInfo(msgspec.Struct, kw_only=True):
             cache_tokens=self.cache_tokens or default_spec.cache_tokens,
             max_num_seqs=self.max_num_seqs or default_spec.max_num_seqs,
             model=self.model,
+            variants=tuple(self.variants),
             context_tokens=self.context_tokens,
             host_tier=None,
             is_server=True,

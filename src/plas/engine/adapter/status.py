@@ -17,6 +17,7 @@ UNSHARED_RATIO_TOLERANCE = 0.1
 class StatusReporter:
     def __init__(self, spec: EngineSpec, requests: OpenRequests) -> None:
         self.blocked_s = 0.0
+        self.variants = spec.variants
         self._spec = spec
         self._requests = requests
         self._previous: EngineStatus | None = None
@@ -43,6 +44,7 @@ class StatusReporter:
             previous is None
             or (slot_count, confidence) != (spec.max_num_seqs, spec.confidence)
             or calibration.cost_model is not spec.cost_model
+            or self.variants is not spec.variants
         ):
             status.spec = self._spec = msgspec.structs.replace(
                 spec,
@@ -50,6 +52,7 @@ class StatusReporter:
                 confidence=confidence,
                 speed=calibration.speed,
                 cost_model=calibration.cost_model,
+                variants=self.variants,
             )
         elif (
             not status.evicted_programs

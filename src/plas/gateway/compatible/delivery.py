@@ -18,7 +18,7 @@ from plas.gateway.owners import UNAVAILABLE_RETRY_AFTER_S
 from plas.gateway.pending import Operation
 from plas.protocol import calls
 from plas.protocol.calls import Admitted, Call
-from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX
+from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, UNLISTED_VARIANT_CAUSE
 from plas.protocol.segments import find_context_overflow
 
 REDIRECT_AFTER_S = FETCH_TIMEOUT_S - 20
@@ -255,6 +255,8 @@ def _build_call_error(call: Call) -> HttpError:
     if cause.startswith(CONTEXT_OVERFLOW_PREFIX):
         message = _describe_overflow(cause.removeprefix(CONTEXT_OVERFLOW_PREFIX))
         return HttpError(413, "context_limit_exceeded", message, headers=_NO_RETRY)
+    if cause == UNLISTED_VARIANT_CAUSE:
+        return HttpError(404, "model_not_found", cause, headers=_NO_RETRY)
     if call.error_status in _CLIENT_ERROR_STATUSES:
         return HttpError(call.error_status, "invalid_request", cause, headers=_NO_RETRY)
     message = f"call {call.call_id!r} has status {call.status}: {cause}"

@@ -27,6 +27,8 @@ class Model(msgspec.Struct):
     display_name: str
     max_model_len: int | None
     """Null while no shard that answers has an engine."""
+    parent: str | None = None
+    """For a variant, such as a LoRA adapter, the model whose servers list it."""
     object: Literal["model"] = "model"
     type: Literal["model"] = "model"
     created: int = 0
@@ -54,9 +56,12 @@ async def get_model(gateway: Gateway, exchange: Exchange, *name_parts: str) -> N
     gateway.authenticator.get_tenant(exchange)
     name = check_id("/".join(name_parts), "model")
     table = _get_named_table(gateway)
-    if (index := find_model(table.models, name)) is None:
+    models = await _describe_models(gateway, table.list_served_names())
+    variants = [{item.id for item in models if item.parent == entry.name} for entry in table.models]
+    if (index := find_model(table.models, name, variants)) is None:
         raise HttpError(404, "model_not_found", table.describe_unknown_name(name))
-    [model] = await _describe_models(gateway, [table.models[index].name])
+    model_id = name if name in variants[index] else table.models[index].name
+    model = next(item for item in models if item.id == model_id)
     exchange.respond(200, msgspec.json.encode(model))
 
 
@@ -80,4 +85,8 @@ async def _describe_models(gateway: Gateway, names: list[str]) -> list[Model]:
         }
         if all(lengths.values()):
             break
-    return [Model(name, name, length) for name, length in lengths.items()]
+    models = {name: Model(name, name, length) for name, length in lengths.items()}
+    for pool in (pool for pool in pools if pool.model in lengths):
+        for name in pool.variants:
+            models.setdefault(name, Model(name, name, lengths[pool.model], pool.model))
+    return list(models.values())

@@ -21,6 +21,7 @@ class Allocation:
         self.primary_shards: dict[str, ShardAddress] = {}
         """By engine name. It lacks an engine whose primary shard has not reported it."""
         self.demands = {shard: pool.demands for shard, pool in pools.items()}
+        self.variant_needs = {shard: pool.variant_needs for shard, pool in pools.items()}
         self.orders: list[Order] = []
         self._pressures: dict[ShardAddress, dict[int, float]] = {}
         for shard, pool in pools.items():
@@ -50,6 +51,15 @@ class Allocation:
 
     def has_longest_context(self, shard: ShardAddress) -> bool:
         return bool(self._list_names(shard, self.context_tokens))
+
+    def list_lacking_variants(self, shard: ShardAddress) -> list[str]:
+        """Return the variants for which the shard needs more engines than it has."""
+        engines = [self.engines[name] for name in self.names_by_shard[shard]]
+        return [
+            variant
+            for variant, engine_count in self.variant_needs[shard].items()
+            if sum(variant in engine.variants for engine in engines) < engine_count
+        ]
 
     def compute_load(self, name: str) -> float:
         """Return the demand that falls on an engine. Below 1, it has spare capacity."""

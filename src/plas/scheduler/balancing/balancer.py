@@ -20,7 +20,12 @@ from plas.protocol.balancing import (
 )
 from plas.protocol.slots import ShardAddress, SlotMap
 from plas.scheduler.balancing.allocation import Allocation
-from plas.scheduler.balancing.loans import end_loans, lend_missing_engines, lend_spare_engines
+from plas.scheduler.balancing.loans import (
+    end_loans,
+    lend_missing_engines,
+    lend_spare_engines,
+    lend_variant_engines,
+)
 from plas.scheduler.balancing.primaries import PrimaryBalance
 
 # All durations are in wall seconds.
@@ -62,6 +67,7 @@ class ModelPlanner:
         self._apply_recent_orders(allocation, now)
         self._move_primaries(allocation, slot_map, now)
         lend_missing_engines(allocation, self._can_reach)
+        lend_variant_engines(allocation, self._can_reach)
         lend_spare_engines(allocation, self._can_reach)
         end_loans(allocation, self._list_old_loans(allocation, now))
         self._recent_orders |= dict.fromkeys(allocation.orders, now)
@@ -158,8 +164,9 @@ class Balancer:
             allocation = Allocation({shard: pool for shard, pool in pools.items() if pool})
             engines = allocation.engines.values()
             has_servers = any(engine.is_server for engine in engines)
+            variants = tuple(sorted({name for engine in engines for name in engine.variants}))
             self._summaries[model] = ModelSummary(
-                len(engines), allocation.context_tokens, has_servers
+                len(engines), allocation.context_tokens, has_servers, variants
             )
             for order in planner.plan_orders(allocation, slot_map, now):
                 self._orders[order.shard].append(order)

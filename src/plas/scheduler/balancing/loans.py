@@ -28,16 +28,39 @@ def lend_missing_engines(allocation: Allocation, can_reach: CanReach) -> None:
     candidates = [item for item in engines if item.context_tokens == allocation.context_tokens]
     loads = {item.name: allocation.compute_load(item.name) for item in candidates}
     for shard in shards:
-        ranks = {
-            item.name: (
-                not can_reach(item, shard),
-                len(allocation.shards_by_name[item.name]),
-                item.cell != shard[0],
-                loads[item.name],
-            )
-            for item in candidates
-        }
-        allocation.add_order(min(ranks, key=ranks.__getitem__), shard)
+        _lend_best_engine(allocation, shard, candidates, loads.__getitem__, can_reach)
+
+
+def lend_variant_engines(allocation: Allocation, can_reach: CanReach) -> None:
+    """Give each shard one more engine for each variant of which it has too few."""
+    for shard, needs in allocation.variant_needs.items():
+        for variant in allocation.list_lacking_variants(shard) if needs else ():
+            candidates = [
+                item
+                for item in allocation.engines.values()
+                if variant in item.variants and item.name not in allocation.names_by_shard[shard]
+            ]
+            if candidates and len(allocation.orders) < MAX_ORDER_COUNT:
+                _lend_best_engine(allocation, shard, candidates, allocation.compute_load, can_reach)
+
+
+def _lend_best_engine(
+    allocation: Allocation,
+    shard: ShardAddress,
+    candidates: list[AttachedEngine],
+    get_load: Callable[[str], float],
+    can_reach: CanReach,
+) -> None:
+    ranks = {
+        item.name: (
+            not can_reach(item, shard),
+            len(allocation.shards_by_name[item.name]),
+            item.cell != shard[0],
+            get_load(item.name),
+        )
+        for item in candidates
+    }
+    allocation.add_order(min(ranks, key=ranks.__getitem__), shard)
 
 
 def lend_spare_engines(allocation: Allocation, can_reach: CanReach) -> None:
@@ -92,7 +115,10 @@ def end_loans(allocation: Allocation, loans: Iterable[tuple[str, ShardAddress]])
             continue  # A shard that needs one engine also needs the less loaded ones of that kind.
         allocation.apply_order(order := Order(shard, name))
         limit = max(RETURN_PRESSURE, RETURN_RATIO * allocation.compute_load(name))
-        if allocation.has_longest_context(shard) and all(
+        variants = allocation.engines[name].variants
+        if variants and not set(variants).isdisjoint(allocation.list_lacking_variants(shard)):
+            allocation.apply_order(Order(shard, name, shard))
+        elif allocation.has_longest_context(shard) and all(
             allocation.compute_overload(shard, context_tokens, limit) <= limit
             for context_tokens in allocation.demands[shard]
         ):

@@ -134,6 +134,7 @@ class Admission:
         self, program: Program, pool: ModelPool, request: Submit, now: float
     ) -> OpenCall:
         record = submission.build_call_record(program, request, pool.model, self._limits, now)
+        record.variant = model_selection.select_variant(pool, program, request, now)
         call = OpenCall(
             program,
             self._pools.build_member(program, pool.model),

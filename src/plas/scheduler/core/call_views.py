@@ -29,7 +29,7 @@ def describe_open_call(call: OpenCall, now: float) -> Call:
         prefill_tokens=record.prefill_tokens,
         attempt_count=record.attempt_count,
         timing=timing,
-        model=call.member.model,
+        model=record.variant or call.member.model,
         created_unix_s=record.created_unix_s,
         response_id=record.response_id,
     )
@@ -57,7 +57,7 @@ def describe_completed_call(call: OpenCall, report: Finished, now: float) -> Cal
         stop_sequence=report.stop_sequence,
         reasoning=report.reasoning,
         details=report.details,
-        model=call.member.model,
+        model=record.variant or call.member.model,
         created_unix_s=record.created_unix_s,
         response_id=record.response_id,
     )

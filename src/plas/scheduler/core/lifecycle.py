@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from plas.protocol.calls import AnyReply, Call, CallStatus, Counters
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
-from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, Finished
+from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, UNLISTED_VARIANT_CAUSE, Finished
 from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
 from plas.protocol.settings import Limits
 from plas.scheduler.core.abandoned import AbandonedCalls
@@ -158,6 +158,9 @@ class Lifecycle:
         _close_attempt(pool, attempt, charge_us, report, now)
         if call is not None:
             pool.runnable_calls.isolated_calls.pop(call, None)
+            if report is not None and report.variant:
+                call.record.variant = report.variant
+                pool.engines.variants.add_name(report.variant, now)
             if report is not None and is_recovery(call, report):
                 pool.recovered_at = now
             if report is None and call.loss_count < MAX_LOSS_COUNT:
@@ -177,7 +180,10 @@ class Lifecycle:
         self, call: OpenCall, engine: EngineHandle | None, report: Finished, now: float
     ) -> None:
         pool = self._pools[call.member.model]
-        if report.outcome == "failed":
+        if report.finish_reason == UNLISTED_VARIANT_CAUSE:
+            pool.engines.record_engines(now)
+            can_retry = pool.engines.variants.is_expected(report.variant, now)
+        elif report.outcome == "failed":
             can_retry = self._require_larger_context(call, engine, report)
         else:
             can_retry = record_failure(call, report, pool.recovered_at, now)
@@ -197,9 +203,9 @@ class Lifecycle:
             return False
         engines = self._pools[call.member.model].engines
         call.min_context_tokens = engine.spec.context_tokens or self._limits.context_tokens
-        if engines.is_context_absent(call.min_context_tokens):
+        if not call.record.variant and engines.is_context_absent(call.min_context_tokens):
             return True
-        return engines.find_max_context_tokens() > call.min_context_tokens
+        return engines.find_max_context_tokens(call.record.variant) > call.min_context_tokens
 
     def _withdraw_program(self, program: Program, now: float) -> None:
         """Charge the ceilings, because `program` leaves the shard before the engines report."""
@@ -283,6 +289,7 @@ class Lifecycle:
             model_name_hash=record.model_name_hash,
             model=call.member.model,
             request_hash=record.request_hash,
+            variant=record.variant,
         )
         call.phase = CallPhase.FINAL
         del program.open_calls[record.call_id]

@@ -1,6 +1,7 @@
 """Resolves the model name of a request for one program."""
 
 from collections.abc import Iterator
+from itertools import chain
 
 from plas.protocol.call_keys import hash_id
 from plas.protocol.calls import Submit
@@ -19,6 +20,18 @@ def select_pool(pools: ModelPools, program: Program, request: Submit) -> ModelPo
     if (pool := _find_pool(pools, program, request)) is None:
         raise build_model_error(pools, request.model_name)
     return pool
+
+
+def select_variant(pool: ModelPool, program: Program, request: Submit, now: float) -> str:
+    """Return the variant of `pool` for a new call, or "". Raises `RequestError`."""
+    if not (variants := pool.engines.variants):
+        return ""
+    name = request.model_name or _find_implied_variant(pool, program, request)
+    if name not in variants:
+        return ""
+    if not variants.is_expected(name, now):
+        raise RequestError("model_not_found", f"no server lists the model {name!r} any more")
+    return name
 
 
 def build_model_error(pools: ModelPools, name: str) -> RequestError:
@@ -49,6 +62,13 @@ def check_repeated_call(
     """
     known = call.record if isinstance(call, OpenCall) else call
     name, pool = request.model_name, pools.get_served(known.model)
+    variant = name if pool is not None and name in pool.engines.variants else ""
+    # Earlier releases stored no `request_hash`, and answered every variant with its model.
+    has_other_name = (
+        name and known.request_hash is not None and hash_id(name) != known.model_name_hash
+    )
+    if pool is not None and has_other_name and variant != known.variant:
+        raise _build_reuse_error(request, known.variant or pool.model)
     if not name or pool is None or _get_bound_model(program, name) in (pool.model, known.model):
         return None
     selected = _find_pool(pools, program, request)
@@ -56,8 +76,7 @@ def check_repeated_call(
         return selected
     if hash_id(name) == known.model_name_hash:  # A retirement has bound the alias again.
         return None
-    message = f"call {request.call_id!r} was already submitted to the model {pool.model!r}"
-    raise RequestError("call_id_reused", message)
+    raise _build_reuse_error(request, pool.model)
 
 
 def check_only_model(pools: ModelPools, program: Program, name: str) -> None:
@@ -83,6 +102,22 @@ def check_only_model(pools: ModelPools, program: Program, name: str) -> None:
             f"program {program.program_id!r} also has calls in the models {other_models}; omit "
             "the query parameter `model` to finish or delete the whole program",
         )
+
+
+def _build_reuse_error(request: Submit, model: str) -> RequestError:
+    message = f"call {request.call_id!r} was already submitted to the model {model!r}"
+    return RequestError("call_id_reused", message)
+
+
+def _find_implied_variant(pool: ModelPool, program: Program, request: Submit) -> str:
+    """Return the variant of the call's parent or dependency, or else its program's first."""
+    call_ids = filter(None, (request.parent, *request.depends_on))
+    for call_id in chain(call_ids, program.history, program.open_calls):
+        if (call := find_call(program, call_id)) is not None:
+            known = call.record if isinstance(call, OpenCall) else call
+            if known.model in ("", pool.model):
+                return known.variant
+    return ""
 
 
 def _get_bound_model(program: Program, name: str) -> str | None:

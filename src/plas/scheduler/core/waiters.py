@@ -47,7 +47,7 @@ class Waiters:
                 request_id,
                 get_client_id(record),
                 call.prompt_tokens,
-                call.member.model,
+                call.record.variant or call.member.model,
                 waiter.program_id,
                 record.is_volatile,
                 record.created_unix_s,

@@ -77,6 +77,8 @@ class CallRecord(Record):
     request_hash: bytes | None = None
     response_id: bytes = b""
     """Those of `Submit`. Before store schema 15, `request_hash` is None."""
+    variant: str = ""
+    """`model_name`, if servers list it beside `model`."""
 
     def measure_parameters(self) -> int:
         """Return the size in bytes of the fields whose size the client chooses."""
@@ -206,6 +208,7 @@ class CallSummary(Record):
     model_name_hash: bytes = b""
     model: str = ""
     request_hash: bytes | None = None
+    variant: str = ""
 
 
 def get_client_id(call: CallRecord | CallSummary) -> str:
@@ -264,6 +267,8 @@ class PoolRecord(Record):
     """The longest context among the recent engines."""
     context_lost_at: float | None
     """The model time at which the last engine with `context_tokens` left, if it has."""
+    variants: tuple[str, ...] = ()
+    """The latest further names that the model's servers have listed."""
 
 
 class ShardRecord(Record):

@@ -138,6 +138,7 @@ class Attempts:
             priority,
             discarded_count=call.discarded_count,
             model_name=record.model_name,
+            variant=record.variant,
         )
         if engine.spec.host_tier is not None and not engine.spec.is_server:
             dispatch.transfer_tokens = self.transfers.request_context(call, engine, attempt_id)

@@ -8,10 +8,8 @@ from plas.protocol.settings import Limits
 from plas.scheduler.core.hosts import HostLinks, is_responsive
 from plas.scheduler.core.state import EngineHandle
 from plas.scheduler.log.records import PoolRecord
+from plas.scheduler.pools.variants import RESTART_TIMEOUT_S, PoolVariants
 
-RESTART_TIMEOUT_S = 300.0
-"""Wall seconds for which an engine that has left still counts, so that its restart causes no
-irreversible decision."""
 SUMMARY_TIMEOUT_S = 5.0
 """Wall seconds for which the balancer's last summary holds. They outlast its replacement."""
 BORROW_TIMEOUT_S = 15.0
@@ -45,6 +43,7 @@ class PoolEngines:
         self.usable: dict[EngineHandle, None] = {}
         """The engines that the policy has."""
         self.fleet = ModelSummary()
+        self.variants = PoolVariants(record.variants, time_scale, now)
         self.had_servers = record.had_servers
         self.context_tokens = RecentMaximum(RESTART_TIMEOUT_S * time_scale)
         seen_at = min(record.context_lost_at or now, now)
@@ -58,20 +57,20 @@ class PoolEngines:
 
     def add_engine(self, engine: EngineHandle, now: float) -> None:
         self.usable[engine], self.had_servers = None, engine.spec.is_server
-        self._record_context_tokens(now)  # The engine can fail before the next tick.
+        self.record_engines(now)  # The engine can fail before the next tick.
 
     def set_fleet(self, summary: ModelSummary, now: float) -> None:
         self.fleet, self._summarized_at = summary, now
         if summary.engine_count and not self.usable:
             self.had_servers = summary.has_servers
-        self._record_context_tokens(now)
+        self.record_engines(now)
 
     def tick(self, now: float) -> None:
         if now - self._summarized_at > SUMMARY_TIMEOUT_S * self._time_scale:
             self.fleet = ModelSummary()
         if not self.fleet.engine_count or self.can_serve():
             self._borrowing_since = now
-        self._record_context_tokens(now)
+        self.record_engines(now)
 
     def expects_loan(self, now: float) -> bool:
         is_recent = now - self._borrowing_since < BORROW_TIMEOUT_S * self._time_scale
@@ -92,10 +91,11 @@ class PoolEngines:
         is_server = engine.spec.is_server if engine else self.had_servers
         return not self._is_model_simulated if is_server is None else is_server
 
-    def find_max_context_tokens(self) -> int:
-        """Return the longest context of a usable engine, or the limit if that is less."""
+    def find_max_context_tokens(self, variant: str = "") -> int:
+        """Return the longest context of a usable engine for `variant`, or a lower limit."""
         limit_tokens = self._limits.context_tokens
-        lengths = (engine.spec.context_tokens or limit_tokens for engine in self.usable)
+        specs = (item.spec for item in self.usable if not variant or variant in item.spec.variants)
+        lengths = (spec.context_tokens or limit_tokens for spec in specs)
         return min(max(lengths, default=limit_tokens), limit_tokens)
 
     def is_context_absent(self, min_context_tokens: int) -> bool:
@@ -103,7 +103,11 @@ class PoolEngines:
         recent_tokens = min(self.context_tokens.get_maximum(), self._limits.context_tokens)
         return self.find_max_context_tokens() <= min_context_tokens < recent_tokens
 
-    def _record_context_tokens(self, now: float) -> None:
+    def record_engines(self, now: float) -> None:
+        """Remember the variants and the longest context of the current engines."""
+        names = {name for engine in self.usable for name in engine.spec.variants}
+        engine_count = max(len(self.usable), self.fleet.engine_count)
+        self.variants.update_listing(names, self.fleet.variants, engine_count, now)
         own_tokens = self.find_max_context_tokens() if self.usable else 0
         fleet_tokens = self.fleet.context_tokens if self.fleet.has_servers else 0
         self.context_tokens.record_value(max(own_tokens, fleet_tokens), now)

@@ -80,6 +80,7 @@ class ModelPool:
             self.engines.had_servers,
             context_tokens.get_maximum(),
             context_tokens.get_superseded_time(),
+            self.engines.variants.logged_names,
         )
 
     def expects_service(self, now: float) -> bool:
@@ -94,6 +95,7 @@ class ModelPool:
 
     def remove_engine(self, engine: EngineHandle, now: float) -> None:
         del self.engines.usable[engine]
+        self.engines.record_engines(now)
         self.attempts.transfers.remove_engine(engine)
         self.policy.remove_engine(engine, now)
 

@@ -9,8 +9,9 @@ from plas.protocol.settings import TenantSettings
 from plas.scheduler.core.state import EngineHandle, OpenCall, PoolMember, Program
 from plas.scheduler.log.records import PoolRecord
 from plas.scheduler.log.replay import Replay
-from plas.scheduler.pools.engines import RESTART_TIMEOUT_S, RecentMaximum
+from plas.scheduler.pools.engines import RecentMaximum
 from plas.scheduler.pools.pool import ModelPool, PoolContext
+from plas.scheduler.pools.variants import RESTART_TIMEOUT_S
 
 ATTACH_GRACE_S = 0.5
 """Wall seconds after a takeover for which queued calls wait for the known hosts to attach, so that
@@ -62,8 +63,10 @@ class ModelPools:
         """Return the pool that a request's `name` selects now, for a program that lacks a call."""
         if self.table is None:
             return self.first
-        index = find_model(self.table.models, name)
-        return None if index is None else self.get_served(self.table.models[index].name)
+        pools = [self.get_served(model.name) for model in self.table.models]
+        variants = [() if pool is None else pool.engines.variants for pool in pools]
+        index = find_model(self.table.models, name, variants)
+        return None if index is None else pools[index]
 
     def ensure_pool(self, model: str, now: float) -> ModelPool:
         if (pool := self.by_model.get(model)) is None:

@@ -1,6 +1,7 @@
 """Passes a runnable call to its pool's policy, or keeps it until it may run."""
 
 import math
+from collections.abc import Callable
 from functools import cache
 from operator import attrgetter
 
@@ -73,8 +74,8 @@ class RunnableCalls:
         member = call.member
         if call.queued_at is None:
             call.queued_at = now
-        if self._is_awaiting_prompt_or_export(call, now) or (
-            call.min_context_tokens and self._engines.is_context_absent(call.min_context_tokens)
+        if self._is_awaiting_prompt_or_export(call, now) or self._is_awaiting_engine(
+            call, self._engines.is_context_absent, now
         ):
             call.phase, call.prompt = CallPhase.SUSPENDED, b""
             self.isolated_calls.pop(call, None)
@@ -154,7 +155,7 @@ class RunnableCalls:
         self._deferral_ticks[program] = DEFERRAL_TICKS
 
     def _resume_suspended_calls(self, now: float) -> None:
-        """Queue the calls that no longer wait for a larger engine, a prompt or an export."""
+        """Queue the calls that no longer wait for an engine, a prompt or an export."""
         if not self.suspended_calls:
             return
         is_context_absent = cache(self._engines.is_context_absent)
@@ -163,9 +164,16 @@ class RunnableCalls:
                 continue
             # If each call waited for its own threshold, they would overlap as before.
             self._deferral_ticks.pop(call.program, None)
-            if not is_context_absent(call.min_context_tokens):
+            if not self._is_awaiting_engine(call, is_context_absent, now):
                 del self.suspended_calls[call]
                 self.enqueue_call(call, now)
+
+    def _is_awaiting_engine(
+        self, call: OpenCall, is_context_absent: Callable[[int], bool], now: float
+    ) -> bool:
+        if variant := call.record.variant:
+            return self._engines.variants.is_absent(variant, now)
+        return call.min_context_tokens > 0 and is_context_absent(call.min_context_tokens)
 
     def _is_overdue(self, call: OpenCall, now: float) -> bool:
         return now - call.wait_started_at >= self._promotion_threshold_s

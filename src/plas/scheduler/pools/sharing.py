@@ -1,5 +1,6 @@
 """A shard's side of balancing: what it tells the balancer and the hosts, and its orders."""
 
+import math
 from collections import defaultdict
 from statistics import fmean
 
@@ -26,6 +27,8 @@ MIN_CONFIDENCE = 0.6
 """A server's speed counts from this `EngineSpec.confidence` on, which takes 16 samples."""
 DEMAND_WEIGHT = 0.3
 """The weight of the latest report in the moving average of a demand."""
+MIN_VARIANT_DEMAND = 1e-12
+"""The average falls below this about 30 s after the last call for a variant."""
 
 
 class EngineSharing:
@@ -37,6 +40,7 @@ class EngineSharing:
         self._pools = pools
         self._limits = limits
         self._demands: dict[str, dict[int, float]] = {}
+        self._variant_demands: dict[str, dict[str, float]] = {}
 
     def update_claims(self, now: float) -> None:
         """Set what the next heartbeats tell the hosts."""
@@ -51,6 +55,7 @@ class EngineSharing:
     def handle_new_engine(self, engine: EngineHandle) -> None:
         summary = self._summaries.get(engine.spec.model, ModelSummary())
         self.has_news |= self._get_context_tokens(engine) > summary.context_tokens
+        self.has_news |= not set(engine.spec.variants) <= set(summary.variants)
 
     def build_report(self, cell: int, now: float) -> ShardReport:
         self.has_news = False
@@ -70,6 +75,9 @@ class EngineSharing:
             for model, demands in self._demands.items()
             if engines_by_model[model] or not self._pools.is_attaching(now)
         }
+        for pool in self._pools.list_served():
+            if pool.engines.variants and (engines := engines_by_model[pool.model]):
+                reports[pool.model].variant_needs = self._count_variant_needs(pool, engines)
         return ShardReport((cell, self._hosts.shard), reports)
 
     def apply_reply(self, reply: BalancerReply, cell: int, now: float) -> None:
@@ -99,6 +107,7 @@ class EngineSharing:
             self._get_context_tokens(engine),
             spec.is_server,
             engine.share.is_borrowed,
+            spec.variants,
         )
 
     def _get_context_tokens(self, engine: EngineHandle) -> int:
@@ -114,14 +123,22 @@ class EngineSharing:
             for tokens, demand in self._measure_demands(pool, engines).items()
         }
 
+    def _count_variant_needs(self, pool: ModelPool, engines: list[EngineHandle]) -> dict[str, int]:
+        calls_by_variant: defaultdict[str, list[OpenCall]] = defaultdict(list)
+        for call in (*_list_scheduled_calls(pool), *pool.runnable_calls.suspended_calls):
+            if call.record.variant:
+                calls_by_variant[call.record.variant].append(call)
+        previous, demands = self._variant_demands.get(pool.model, {}), {}
+        for name in sorted(previous.keys() | calls_by_variant.keys()):
+            demand = DEMAND_WEIGHT * self._count_engines(calls_by_variant[name], engines)
+            demand += (1 - DEMAND_WEIGHT) * previous.get(name, 0.0)
+            if demand > MIN_VARIANT_DEMAND:
+                demands[name] = demand
+        self._variant_demands[pool.model] = demands
+        return {name: math.ceil(demand) for name, demand in demands.items()}
+
     def _measure_demands(self, pool: ModelPool, engines: list[EngineHandle]) -> dict[int, float]:
-        calls = [
-            call
-            for member, program in pool.members.items()
-            if member.scheduled_count
-            for call in program.open_calls.values()
-            if call.member is member and call.phase in (CallPhase.QUEUED, CallPhase.BOUND)
-        ]
+        calls = _list_scheduled_calls(pool)
         demands, shorter_tokens = {}, 0
         for tokens in sorted(set(map(self._get_context_tokens, engines))):
             if shorter_tokens:
@@ -141,3 +158,13 @@ class EngineSharing:
         return max(
             len(calls) / call_count, sum(call.prompt_tokens for call in calls) / cache_tokens
         )
+
+
+def _list_scheduled_calls(pool: ModelPool) -> list[OpenCall]:
+    return [
+        call
+        for member, program in pool.members.items()
+        if member.scheduled_count
+        for call in program.open_calls.values()
+        if call.member is member and call.phase in (CallPhase.QUEUED, CallPhase.BOUND)
+    ]

@@ -119,6 +119,7 @@ class _Scope:
             histograms=self._sum_histograms(),
             model=served_pools[0].model if len(served_pools) == 1 else "",
             context_tokens=max(pool.engines.find_max_context_tokens() for pool in served_pools),
+            variants=sorted(set().union(*(p.engines.variants.listed_names for p in served_pools))),
             activity=self._collect_activity() if request.include_activity else None,
         )
 

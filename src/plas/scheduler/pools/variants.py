@@ -1,0 +1,67 @@
+"""The further names that the servers of a model list, such as those of LoRA adapters.
+
+A call for such a *variant* shares its model's pool, and runs only on a server that lists the name.
+A name stays a variant after its last server has dropped it, so that the model never answers for it.
+"""
+
+import math
+from collections.abc import Collection, Iterable
+
+RESTART_TIMEOUT_S = 300.0
+"""Wall seconds for which an engine that has left still counts, so that its restart causes no
+irreversible decision."""
+UNLOAD_TIMEOUT_S = 3.0
+"""Wall seconds for which a variant that no engine lists still counts, if no engine has left. They
+outlast the delay of the balancer's summary."""
+MAX_NAME_COUNT = 4096
+MAX_LOGGED_NAME_COUNT = 128
+"""Each commit repeats the latest names. Beyond these limits, only the listed ones are known."""
+
+
+class PoolVariants:
+    def __init__(self, logged_names: tuple[str, ...], time_scale: float, now: float) -> None:
+        self.local_names: set[str] = set()
+        """Those that a usable engine of the shard lists."""
+        self.listed_names: set[str] = set()
+        """Those that an engine of the fleet lists."""
+        self.logged_names = logged_names
+        self._deadlines = dict.fromkeys(logged_names, now + RESTART_TIMEOUT_S * time_scale)
+        """Until when the calls for each name wait for an engine. The latest name is the last."""
+        self._engine_count = 0
+        self._time_scale = time_scale
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._deadlines or name in self.listed_names
+
+    def __bool__(self) -> bool:
+        return bool(self._deadlines)
+
+    def is_expected(self, name: str, now: float) -> bool:
+        """Return whether an engine lists `name`, or one that did can still return."""
+        return name in self.listed_names or now < self._deadlines.get(name, -math.inf)
+
+    def is_absent(self, name: str, now: float) -> bool:
+        """Return whether a call for the variant `name` must wait until the shard has its engine."""
+        return name not in self.local_names and self.is_expected(name, now)
+
+    def add_name(self, name: str, now: float) -> None:
+        """A host knows of `name`, which a listing can be about to show."""
+        if name not in self:
+            self._set_deadlines([name], now + UNLOAD_TIMEOUT_S * self._time_scale)
+
+    def update_listing(
+        self, local_names: set[str], fleet_names: Collection[str], engine_count: int, now: float
+    ) -> None:
+        listed_names = local_names.union(fleet_names)
+        if changed_names := listed_names ^ self.listed_names:
+            timeout_s = RESTART_TIMEOUT_S if engine_count < self._engine_count else UNLOAD_TIMEOUT_S
+            self._set_deadlines(sorted(changed_names), now + timeout_s * self._time_scale)
+        self.local_names, self.listed_names = local_names, listed_names
+        self._engine_count = engine_count
+
+    def _set_deadlines(self, names: Iterable[str], deadline: float) -> None:
+        for name in names:
+            self._deadlines.pop(name, None)
+            self._deadlines[name] = deadline
+        self._deadlines = dict(list(self._deadlines.items())[-MAX_NAME_COUNT:])
+        self.logged_names = tuple(self._deadlines)[-MAX_LOGGED_NAME_COUNT:]

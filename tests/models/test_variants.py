@@ -1,0 +1,96 @@
+"""A further name that a server lists, such as a LoRA adapter's, means what it means there."""
+
+import uuid
+
+import httpx
+import pytest
+
+from tests.engine.helpers import TIMEOUT_S, get_chunk_text, stream_chat, wait_until
+from tests.engine.server_fleet import Fleet
+
+ADAPTER = {"id": "sql", "parent": "mock"}
+
+
+@pytest.fixture
+def fleet(start_cluster):
+    with Fleet(start_cluster) as fleet:
+        yield fleet
+
+
+def post_chat(fleet, model, text="task", **headers):
+    body = {"model": model, "messages": [{"role": "user", "content": text}], "max_tokens": 2}
+    url = f"{fleet.cluster.url}/v1/chat/completions"
+    return httpx.post(url, json=body, headers=headers, timeout=TIMEOUT_S)
+
+
+def put_call(fleet, call_id, **fields):
+    body = {"messages": [{"role": "user", "content": call_id}], "max_tokens": 2, **fields}
+    url = f"{fleet.cluster.url}/v1/programs/p/calls/{call_id}?wait_s=60"
+    return httpx.put(url, json=body, timeout=TIMEOUT_S)
+
+
+def list_models(fleet):
+    models = httpx.get(f"{fleet.cluster.url}/v1/models").json()["data"]
+    return {model["id"]: model["parent"] for model in models}
+
+
+def is_known_to_all_shards(fleet):
+    replies = (post_chat(fleet, "sql", f"probe {uuid.uuid4()}") for _ in range(30))
+    return all(reply.is_success for reply in replies)
+
+
+def list_requested_models(server, text):
+    return [body["model"] for body in server.requests if text in str(body["messages"])]
+
+
+@pytest.mark.parametrize("settings", ["", '[models.mock]\naliases = ["s*"]\n', "[models.mock]\n"])
+def test_adapter_answers_only_on_its_server_from_every_shard(fleet, tmp_path, settings):
+    (path := tmp_path / "fleet.toml").write_text(settings)
+    first, second, _ = fleet.create_servers(3)
+    second.adapters = [ADAPTER]
+    fleet.start("--config", path, "--shards=3")
+    wait_until(lambda: list_models(fleet) == {"mock": None, "sql": "mock"})
+    assert httpx.get(f"{fleet.cluster.url}/v1/models/sql").json()["id"] == "sql"
+    wait_until(lambda: is_known_to_all_shards(fleet))
+    for index in range(16):
+        assert post_chat(fleet, "sql", f"task {index}").json()["model"] == "sql"
+    assert list_requested_models(second, "task") == ["sql"] * 16
+    assert post_chat(fleet, "mock", "task 0").json()["model"] == "mock"
+    assert "sql" not in list_requested_models(first, "")
+
+
+def test_adapter_answers_from_its_loading_to_its_unloading(fleet):
+    (server,) = fleet.create_servers(1)
+    fleet.start()
+    assert post_chat(fleet, "sql", "before", **{"X-Call-Id": "c"}).json()["model"] == "mock"
+    server.adapters = [ADAPTER]
+    assert post_chat(fleet, "sql", "loaded").json()["model"] == "sql"
+    assert list_requested_models(server, "loaded")[-1] == "sql"
+    assert post_chat(fleet, "sql", "before", **{"X-Call-Id": "c"}).json()["model"] == "mock"
+    body = {"model": "sql", "messages": [{"role": "user", "content": "stream"}], "max_tokens": 2}
+    chunks = list(stream_chat(fleet.cluster.url, body))
+    assert {chunk["model"] for chunk in chunks if get_chunk_text(chunk)} == {"sql"}
+    server.adapters = []
+    wait_until(lambda: "sql" not in list_models(fleet))
+    for _ in range(2):  # The first is admitted, and waits in case the server restarts.
+        response = post_chat(fleet, "sql", "unloaded")
+        assert (response.status_code, response.json()["error"]["code"]) == (404, "model_not_found")
+    assert not list_requested_models(server, "unloaded")
+
+
+def test_call_id_and_follow_ups_keep_the_adapter(fleet):
+    (server,) = fleet.create_servers(1)
+    server.adapters = [ADAPTER]
+    fleet.start()
+    calls = [
+        put_call(fleet, "tuned", model="sql"),
+        put_call(fleet, "base", model="mock"),
+        put_call(fleet, "next"),
+        put_call(fleet, "child", parent="base"),
+    ]
+    expected = ["sql", "mock", "sql", "mock"]
+    assert [call.json()["model"] for call in calls] == expected
+    assert list_requested_models(server, "") == expected
+    for call_id, model in (("base", "sql"), ("tuned", "mock"), ("tuned", "other")):
+        assert put_call(fleet, call_id, model=model).json()["error"]["code"] == "call_id_reused"
+    assert put_call(fleet, "tuned", model="sql").json() == calls[0].json()

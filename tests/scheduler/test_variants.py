@@ -1,0 +1,64 @@
+"""A shard's decisions about a variant that only some of its engines list."""
+
+import pytest
+
+from plas.protocol.engines import (
+    CONTEXT_OVERFLOW_PREFIX,
+    UNLISTED_VARIANT_CAUSE,
+    Dispatch,
+    EngineFailed,
+)
+
+UNLISTED = {"outcome": "failed", "reason": UNLISTED_VARIANT_CAUSE, "variant": "sql"}
+
+
+@pytest.fixture
+def adapter_host(build_harness):
+    """The only host with the variant. The harness's own host has a longer context."""
+    harness = build_harness(spec_fields={"context_tokens": 64_000})
+    host = harness.add_host(context_tokens=32_000, variants=("sql",))
+    harness.advance(1, harness.host, host)
+    return host
+
+
+@pytest.mark.parametrize("is_takeover", [False, True])
+def test_call_waits_for_the_engine_of_its_variant_to_restart(adapter_host, is_takeover):
+    harness = adapter_host.harness
+    adapter_host.report(EngineFailed(0))
+    harness.submit("c0")
+    harness.host.complete_next()
+    if is_takeover:
+        harness.restart()
+    harness.submit("c1", model_name="sql")
+    harness.advance(200, harness.host)
+    assert not harness.host.take_commands(Dispatch)
+    host = harness.add_host(variants=("sql",))
+    harness.advance(1, harness.host, host)
+    assert host.complete_next().variant == "sql"
+    assert harness.get_call("c1").model == "sql"
+
+
+def test_variant_whose_engine_does_not_return_is_not_found(adapter_host):
+    harness = adapter_host.harness
+    adapter_host.report(EngineFailed(0))
+    harness.submit("c0", model_name="sql")
+    harness.advance(302, harness.host, adapter_host)
+    assert harness.host.complete_next(**UNLISTED).variant == "sql"
+    assert harness.get_call("c0").status == "failed"
+    assert harness.submit("c1", model_name="sql")[0].code == "model_not_found"
+
+
+def test_overflow_does_not_wait_for_a_larger_engine_without_the_variant(adapter_host):
+    harness = adapter_host.harness
+    harness.submit("c0", model_name="sql")
+    adapter_host.complete_next(outcome="failed", reason=CONTEXT_OVERFLOW_PREFIX + "40000 tokens")
+    assert harness.get_call("c0").status == "failed"
+
+
+def test_host_can_know_a_variant_before_the_shard(build_harness):
+    harness = build_harness()
+    harness.submit("c0", model_name="sql")
+    assert harness.host.complete_next(**UNLISTED).variant == ""
+    host = harness.add_host(variants=("sql",))
+    harness.advance(1, harness.host, host)
+    assert host.complete_next().variant == "sql"
