@@ -85,6 +85,23 @@ def test_replayed_bytes_do_not_grow_with_finished_programs(build_harness):
     assert min(sizes) < 10_000
 
 
+@pytest.mark.parametrize("settings", [{"idle_timeout_s": 1.0}, {"log_limits": SMALL_LIMITS}])
+def test_one_commit_archives_a_limited_amount(build_harness, monkeypatch, settings):
+    monkeypatch.setattr(log, "MAX_COMPACTED_PROMPT_BYTES", 10_000)
+    monkeypatch.setattr(log, "MAX_EVICTED_BYTES", 10_000)
+    harness = build_harness(**settings)
+    for index in range(100):
+        harness.program_id = f"p{index % 4}"
+        harness.submit(f"call-{index}")
+        harness.host.complete_next()
+    harness.restart()
+    batches = harness.record_batches()
+    harness.advance(15, harness.host)
+    assert max(len(batch.archived_prompts) for batch in batches) == 10
+    assert harness.database._execute("SELECT count(*) FROM archived_prompts").fetchone() == (100,)
+    assert len(harness.shard.programs.live) == (0 if "idle_timeout_s" in settings else 4)
+
+
 def test_full_program_takes_no_new_call(harness, monkeypatch):
     monkeypatch.setattr(submission, "MAX_HISTORY_BYTES", 1)
     harness.submit("a")
