@@ -103,7 +103,7 @@ def test_each_resize_of_one_command_waits_for_running_calls(start_fleet, monkeyp
 
 @pytest.mark.parametrize("fetch_type", [ImportProgram, None], ids=["exported", "deferred"])
 def test_call_runs_although_the_coordinator_has_died(start_fleet, monkeypatch, fetch_type):
-    monkeypatch.setattr(resize.Coordinator.__init__, "__defaults__", (1.0, None, 0.0, None))
+    monkeypatch.setattr(resize.Coordinator.__init__, "__defaults__", (1.0, None, 0.0))
     fleet = start_fleet()
     paths = submit_chains(fleet, [[5000, 5000]])
     if fetch_type:

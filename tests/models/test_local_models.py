@@ -20,8 +20,8 @@ def list_models(identity, names, is_new=False):
 
 def test_models_share_the_initial_engines_and_an_added_one_gets_its_own():
     identity = build_identity(CellSize("sqlite", 1, 5, 5), CellSize("sqlite", 2, 2, 2))
-    assert list_models(identity, "ab", is_new=True) == [{"a": 3, "b": 2}, {"a": 2, "b": 2}]
-    assert list_models(identity, "bc") == [{"b": 2, "c": 3}, {"b": 2, "c": 2}]
+    assert list_models(identity, "ab", is_new=True) == [{"a": 3, "b": 2}, {"a": 1, "b": 1}]
+    assert list_models(identity, "bc") == [{"b": 2, "c": 3}, {"b": 1, "c": 1}]
     assert (identity.served_models, identity.retired_models) == (["b", "c"], ["a"])
 
 
@@ -34,8 +34,8 @@ def test_resize_changes_the_engines_of_one_model_or_of_each():
     assert plan_counts(None, None, 1, None, "a") == [{"a": 1, "b": 2}]
     assert plan_counts(None, None, 3, None) == [{"a": 3, "b": 3}]
     assert plan_counts(2, None, None, None) == [{"a": 2, "b": 1}] * 2
-    with pytest.raises(ConfigError, match="the cluster serves"):
-        plan_counts(None, None, 1, None, "c")
+    with pytest.raises(ConfigError, match="below the number of cells"):
+        plan_counts(2, None, 1, None, "a")
 
 
 def test_only_model_is_retired_if_the_file_says_so_and_adds_another():

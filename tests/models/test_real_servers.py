@@ -37,6 +37,15 @@ def test_resize_changes_neither_cells_nor_engines_of_real_servers(fleet, option)
     assert (result.returncode, "cannot change" in result.stderr) == (2, True)
 
 
+def test_model_with_one_server_serves_every_shard(fleet):
+    fleet.start(options=["--shards=3"])
+    for model, exit_code in (("absent", 2), ("small", 0)):
+        result = run_plas("resize", "--data-dir", fleet.data_dir, "--model", model, "--shards=4")
+        assert result.returncode == exit_code, result.stderr
+    for name in [*fleet.servers] * 12:
+        assert fleet.get_answering_model(name) == name
+
+
 @pytest.mark.parametrize("options", [(), ("--server-model=large",)])
 def test_simulated_engines_never_take_the_model_of_a_real_server(fleet, options):
     fleet.start("[models.large]", names=["large"])

@@ -133,6 +133,6 @@ def test_data_of_the_first_release_resizes(tmp_path, back_end):
 def test_an_invalid_resize_changes_nothing(start_cluster, tmp_path):
     assert "no `plas up`" in run_plas("resize", "--data-dir", tmp_path, "--cells", 2).stderr
     cluster = start_cluster("--engines", 2)
-    result = run_plas("resize", "--data-dir", cluster.data_dir, "--shards", 3)
-    assert result.returncode and "--engines (2) is below the number of shards (3)" in result.stderr
+    result = run_plas("resize", "--data-dir", cluster.data_dir, "--cells", 3)
+    assert result.returncode and "--engines (2) is below the number of cells (3)" in result.stderr
     assert list_shards(cluster.url) == [(0, 0)]

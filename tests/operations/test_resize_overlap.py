@@ -58,8 +58,8 @@ def test_rejected_size_never_reaches_the_identity(start_cluster):
     identity_path = cluster.data_dir / IDENTITY_FILE
     written_at = identity_path.stat().st_mtime_ns
     sizes = read_identity(cluster.data_dir).cell_sizes
-    with pytest.raises(ConfigError, match="below the number of shards"):
-        local_resize.request_sizes(cluster.data_dir, sizes, [replace(sizes[0], shard_count=9)])
+    with pytest.raises(ConfigError, match="below the number of cells"):
+        local_resize.request_sizes(cluster.data_dir, sizes, [replace(sizes[0], engine_count=0)] * 9)
     assert identity_path.stat().st_mtime_ns == written_at
 
 

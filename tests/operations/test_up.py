@@ -111,7 +111,7 @@ def test_the_layout_of_a_directory_is_fixed(start_cluster):
         (("--shards", 3), "was created with --shards 2"),
         (("--cells", 2), "was created with --cells 1"),
         (("--store", "postgres"), "was created with --store sqlite"),
-        (("--engines", 1), "--engines (1) is below the number of shards (2)"),
+        (("--engines", 1, "--engine-hosts", 2), "--engines (1) is below --engine-hosts (2)"),
     ):
         result = run_plas("up", "--port", 0, "--data-dir", cluster.data_dir, *options)
         assert (result.returncode, message in result.stderr) == (2, True), result.stderr

@@ -49,8 +49,6 @@ def run(arguments: argparse.Namespace) -> int:
     configure_logging("info")
     size = (arguments.model, arguments.cells, arguments.shards, arguments.engines, arguments.store)
     if arguments.config is None:
-        if arguments.model and (arguments.cells or arguments.shards or not arguments.engines):
-            raise ConfigError("--model applies only to --engines; all models share the shards")
         moved_count = resize_local_cluster(arguments.data_dir, *size)
     elif any(size):
         raise ConfigError(

@@ -230,7 +230,7 @@ def parse_store_kind(store: str | None) -> StoreKind | None:
 
 
 def choose_layout(arguments: argparse.Namespace) -> tuple[int, int]:
-    """Return the cells of a new cluster, and the shards of each. Every shard needs an engine."""
+    """Return the cells of a new cluster, and the shards of each."""
     cell_count, shard_count = arguments.cells or 1, 1
     if arguments.call_rate:
         if not (arguments.cells or arguments.server_url):
@@ -329,7 +329,7 @@ def build_topology(
     engine_count, cell_count = sum(size.engine_count for size in sizes), len(sizes)
     total_shard_count = sum(size.shard_count or 1 for size in sizes)
     for description, count in (
-        ("the number of shards", total_shard_count),
+        ("the number of cells", cell_count),
         ("--engine-hosts", arguments.engine_hosts or 1),
     ):
         if max(engine_count, arguments.engines) < count:

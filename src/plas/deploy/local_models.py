@@ -168,11 +168,6 @@ def _size_server_cell(identity: Identity, server_count: int) -> None:
     cell, *other_cells = (cell for cell in identity.cell_sizes if cell.shard_count)
     if other_cells:
         raise ConfigError(SERVER_SIZE_ERROR)
-    if 0 < server_count < cell.shard_count:
-        raise ConfigError(
-            f"{server_count} servers are too few for {cell.shard_count} shards; lower --shards, "
-            "with `plas resize` if the directory has data"
-        )
     # A cell without engines still runs, because it has results.
     cell.engine_count, cell.target_engine_count = max(1, server_count), server_count
     cell.model_engine_counts = {}
@@ -184,9 +179,8 @@ def _divide_engines(cell: CellSize, names: list[str]) -> None:
         first_count = next(iter(previous.values()))
         counts = {name: previous.get(name, first_count) for name in names}
     else:
-        min_count = (cell.shard_count or 1) if len(names) > 1 else 0
         counts = {
-            name: max(split_evenly(cell.engine_count, len(names), index), min_count)
+            name: max(split_evenly(cell.engine_count, len(names), index), 1)
             for index, name in enumerate(names)
         }
     cell.model_engine_counts, cell.engine_count = counts, sum(counts.values())

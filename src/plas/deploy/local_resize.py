@@ -51,8 +51,6 @@ def plan_cell_sizes(
     active = [cell for cell, size in enumerate(sizes) if size.shard_count]
     cell_count = cell_count or len(active)
     totals = _count_model_engines([sizes[cell] for cell in active])
-    if model not in (None, *totals):
-        raise ConfigError(f"--model is {model!r}, but the cluster serves {list(totals)}")
     if engine_count:
         totals |= dict.fromkeys([model] if model else totals, engine_count)
     min_engine_count = min(totals.values())
@@ -60,11 +58,12 @@ def plan_cell_sizes(
     shard_count = shard_count or max(
         1, min(max(sizes[active[0]].shard_count, default_count), min_engine_count // cell_count)
     )
-    if min_engine_count < cell_count * shard_count:
+    if min_engine_count < cell_count:
         raise ConfigError(
-            f"--engines ({min_engine_count}) is below the number of shards "
-            f"({cell_count * shard_count})"
+            f"--engines ({min_engine_count}) is below the number of cells ({cell_count})"
         )
+    # Surplus engines run until the resize ends, and all models would share them.
+    keeps_other_hosts = model and shard_count == sizes[active[0]].shard_count
     store_kind = store_kind or sizes[active[0]].store_kind
     cells = [cell for cell in active if sizes[cell].store_kind == store_kind][:cell_count]
     planned = [
@@ -77,8 +76,9 @@ def plan_cell_sizes(
     for position, cell in enumerate(cells):
         counts = {name: split_evenly(total, cell_count, position) for name, total in totals.items()}
         target_count = sum(counts.values())
-        # The models share surplus engines, which would change the hosts of the other models.
-        running_count = target_count if model else max(target_count, planned[cell].engine_count)
+        running_count = (
+            target_count if keeps_other_hosts else max(target_count, planned[cell].engine_count)
+        )
         counts.pop("", None)
         planned[cell] = CellSize(store_kind, shard_count, running_count, target_count, counts)
     return planned
@@ -108,6 +108,8 @@ def resize_local_cluster(
         return plan_cell_sizes(sizes, cell_count, shard_count, engine_count, store_kind, model)
 
     launcher = find_launcher(data_dir)
+    if model not in (None, *(names := read_json(data_dir / IDENTITY_FILE, Identity).served_models)):
+        raise ConfigError(f"--model is {model!r}, but the cluster serves {names}")
     with (data_dir / "resize.lock").open("w") as lock_file:
         try:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -155,11 +155,8 @@ class ClusterPlan:
         for position, (cell, model, engine_count) in enumerate(shares):
             host_count = split_evenly(self.topology.engine_host_count, len(shares), position)
             hosts = {n: p for n, p in previous.items() if (p.cell, p.model) == (cell, model)}
-            is_shrinking = sum(host.engine_count for host in hosts.values()) > engine_count
-            # The remaining hosts may have no engine in some shard, whereas new ones spread evenly.
-            needs_new_hosts = is_shrinking and sizes[cell].shard_count > 1
             placed_count = 0
-            for name, host in () if needs_new_hosts else hosts.items():
+            for name, host in hosts.items():
                 if 0 < host.engine_count <= engine_count - placed_count:
                     self.placements[name] = host
                     placed_count += host.engine_count
