@@ -57,7 +57,7 @@ def test_up_applies_a_file_that_was_reverted_while_it_was_stopped(fleet):
     assert fleet.get_answering_model("agent") == "large"
 
 
-def test_second_cell_cannot_choose_another_model(fleet, tmp_path):
+def test_cells_with_engines_of_different_models_agree_on_one(fleet, tmp_path):
     ports = fleet.enter_context(PortReservations())
     addresses = [f"127.0.0.1:{ports.allocate_port('127.0.0.1')}" for _ in range(5)]
     config_path, cell_addresses = tmp_path / "fleet.toml", (addresses[:2], addresses[2:4])
@@ -67,9 +67,9 @@ def test_second_cell_cannot_choose_another_model(fleet, tmp_path):
     def start_role(role, cell, *arguments):
         start_process(fleet, role, "--config", config_path, "--cell", cell, *arguments)
 
-    def count_engines():
+    def list_states():
         with suppress(httpx.TransportError):
-            return [item["engine_count"] for item in fleet.http.get("/v1/cluster").json()["shards"]]
+            return [item["state"] for item in fleet.http.get("/v1/cluster").json()["shards"]]
 
     for cell, (store, scheduler) in enumerate(cell_addresses):
         start_role("store", cell, "--data-dir", tmp_path / f"store-{cell}", "--listen", store)
@@ -81,12 +81,7 @@ def test_second_cell_cannot_choose_another_model(fleet, tmp_path):
     )
     start_role("engine", 1, "--name", "small", "--server-model", "small")
     start_role("engine", 0, "--name", "large", "--server-model", "large")
-    wait_until(lambda: count_engines() == [1, 0])
-    replies = [fleet.send_chat("large").json() for _ in range(30)]
-    assert {reply.get("model") or reply["error"]["code"] for reply in replies} == {
-        "large",
-        "program_rejected",
-    }
-    start_role("engine", 1, "--name", "second", "--server-model", "large")
-    wait_until(lambda: count_engines() == [1, 1])
-    assert {fleet.send_chat("large").json()["model"] for _ in range(30)} == {"large"}
+    wait_until(lambda: list_states() == ["serving"] * 2)
+    [model] = fleet.list_models()
+    assert {fleet.send_chat("large").json()["model"] for _ in range(30)} == {model}
+    assert fleet.http.get("/v1/cluster").json()["engine_count"] == 1

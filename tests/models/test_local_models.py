@@ -3,7 +3,8 @@
 import pytest
 
 from plas.deploy.data_directory import CellSize, Identity
-from plas.deploy.local_models import ModelOptions, adopt_cell_models, assign_models
+from plas.deploy.local_migration import adopt_cell_models
+from plas.deploy.local_models import ModelOptions, assign_models
 from plas.deploy.local_resize import plan_cell_sizes
 from plas.runtime.config import ConfigError, ModelSettings
 
@@ -46,9 +47,7 @@ def test_only_model_is_retired_if_the_file_says_so_and_adds_another():
     assert identity.cell_sizes[0].model_engine_counts == {"new": 2}
 
 
-def test_released_directory_is_adopted_only_with_one_model():
+def test_released_directory_keeps_its_model_and_engines():
     identity = build_identity(CellSize("sqlite", 1, 2, 2, model="a"))
     adopt_cell_models(identity)
     assert list_models(identity, "ab") == [{"a": 2, "b": 2}]
-    with pytest.raises(ConfigError, match="must be migrated"):
-        adopt_cell_models(build_identity(*(CellSize("sqlite", 1, 1, 1, model=n) for n in "ab")))

@@ -139,6 +139,18 @@ def test_retired_name_can_become_an_alias_and_return(fleet):
     assert [call.model for call in fleet.client.get_results("p")] == ["large", "small", "large"]
 
 
+def test_call_is_repeated_under_its_alias_after_a_retirement_and_its_rollback(fleet):
+    messages, headers = build_messages(), {"X-Program-Id": "p"}
+    fleet.start(ALIASES)
+    first = fleet.send_chat("agent", messages, headers).raise_for_status()
+    assert fleet.reload(RETIRED).returncode == 0
+    assert fleet.get_answering_model("agent", headers=headers) == "small"
+    assert fleet.reload(ALIASES).returncode == 0
+    repeat = fleet.send_chat("agent", messages, headers | {"X-Call-Id": first.headers["X-Call-Id"]})
+    assert repeat.json() == first.json()
+    assert fleet.get_answering_model("agent", headers=headers) == "small"
+
+
 def test_resubmission_under_a_second_name_survives_the_move_of_that_name(fleet):
     fleet.start(ALIASES)
     result = fleet.submit_call("p", "c0", "large").json()
