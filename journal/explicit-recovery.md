@@ -29,7 +29,7 @@ suffices. We had expected to need a third phase that writes all maps before the 
 
 | First design | Built | Why |
 |---|---|---|
-| `plas resize` initializes an added cell | The cell stores any map that gives it no slot | It has nothing to lose until it gets a slot, and by then its minimum version is set. A resize needs no access to the stores |
+| `plas resize` initializes an added cell | An empty store joins with any map that gives it no slot | It has nothing to lose until it gets a slot, and by then its minimum version is set. A resize needs no access to the stores |
 | `recovery_version` is in the slot map | It is in the store, in the column of the last restore | Position files of 0.4.0 carry that column's value, so they stay valid |
 | Gateways and hosts order owners by recovery version | The scheduler raises its epochs above those that they report | Generations and attempt IDs contain the epoch, and would all have needed the second number |
 | `min_map_version` is the only rule for maps | A store also stops if its slots differ without a resize that it has recorded | Released maps lack the minimum, and so does a recovery's map for a cell that it did not know. That cell would have deleted its programs |

@@ -284,6 +284,20 @@ def test_intact_cell_takes_the_slots_of_a_lost_cell_without_a_restart(start_flee
     assert all(process.is_alive for process in processes)
 
 
+@pytest.mark.parametrize("cell", [0, 1])
+def test_lost_initial_cell_is_added_again_with_an_empty_store(start_fleet, cell):
+    fleet = start_fleet(2, SeparateRolesFleet)
+    fleet.run_calls()
+    fleet.stop(cell, STATEFUL_ROLES)
+    fleet.recover(lost_cells=[cell])
+    results = fleet.expect_new_results()
+    fleet.replace_store(cell, None)
+    fleet.start()
+    fleet.run_command(resize_fleet(fleet.config))
+    expect_results(fleet, results, "new")
+    assert fleet.list_stored_ids(cell)
+
+
 def test_old_configuration_does_not_give_up_an_added_cell(start_fleet):
     fleet = start_fleet(1, SeparateRolesFleet)
     backup_path, old_config = fleet.back_up(0), fleet.config

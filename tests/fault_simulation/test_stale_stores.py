@@ -258,14 +258,15 @@ def test_running_gateway_stops_a_store_that_was_emptied_and_initialized_again(st
     fleet.expect_stop(0, "lost acknowledged commit")
 
 
-def test_added_cell_with_an_empty_store_stops_once_another_cell_answers(start_fleet):
+@pytest.mark.parametrize("cell", [0, 1])
+def test_empty_store_stops_once_another_cell_answers(start_fleet, cell):
     fleet = start_fleet(1, SeparateRolesFleet)
     fleet.resize(2)
     fleet.run_calls()
-    fleet.stop(1)
-    fleet.replace_store(1, None)
+    fleet.stop(cell)
+    fleet.replace_store(cell, None)
     fleet.start()
-    fleet.expect_stop(1, "cell 1 is older than a resize")
+    fleet.expect_stop(cell, f"the store of cell {cell} is empty")
 
 
 def test_retired_cell_serves_nothing_from_an_empty_store(start_fleet):

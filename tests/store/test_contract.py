@@ -410,6 +410,12 @@ async def test_store_below_the_known_version_keeps_its_map(store: Store) -> None
     assert await store.exchange_slot_map(9, b"new", 1, 3) == b"new"
 
 
+async def test_initialized_store_does_not_join_again(store: Store) -> None:
+    state = await store.read_state()
+    await store.join_fleet(SlotMapRow(5, b"map", 1))
+    assert await store.read_state() == state
+
+
 async def expect_rejected_writes(store: Store, error_type: type[Exception], message: str) -> None:
     for operation in (
         store.open(LAYOUT),

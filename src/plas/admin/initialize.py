@@ -16,7 +16,7 @@ async def initialize_fleet(config: ClusterConfig) -> list[int]:
 
     Every store is held before the first is released. A repeat can therefore tell a store that is
     still to be initialized from one that has been emptied. An added cell needs no initialization:
-    it has no slots until it has stored the map of its resize.
+    it joins the fleet before it gets a slot.
     """
     initial_map = config.build_initial_map()
     async with FleetStores(config) as stores:

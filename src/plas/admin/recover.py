@@ -91,10 +91,12 @@ class _Recovery:
         self._states: dict[int, StoreState] = {}
         self._lost_cells: list[int] = []
         self._idle_cells: list[int] = []
+        self._interrupted_cells: list[int] = []
 
     async def run(self) -> SlotMap | None:
         stores = self._stores
         await self._find_stores()
+        self._interrupted_cells = [cell for cell, state in self._states.items() if state.is_held]
         if self._options.accepted_loss is Loss.ANY:
             await self._find_idle_cells()
         hold_version = 0
@@ -165,6 +167,7 @@ class _Recovery:
             self._positions,
             self._lost_cells,
             self._idle_cells,
+            self._interrupted_cells,
         )
         plan = plan_recovery(self._config, evidence, round(1000 * time.time()))
         if plan is not None and plan.get_loss() > self._options.accepted_loss:
@@ -196,7 +199,8 @@ class _Recovery:
 
         for line in plan.describe():
             self._report(line)
-        await self._stores.run_operation(states.keys() - plan.held_cells, store_map)
+        initialized_cells = self._stores.decode_slot_maps(states).keys()
+        await self._stores.run_operation(initialized_cells - plan.held_cells, store_map)
         accepts_any_loss = self._options.accepted_loss is Loss.ANY
         recovery_versions = {
             cell: slot_map.version if accepts_any_loss or states[cell].is_restored() else 0

@@ -35,6 +35,8 @@ class Evidence:
     lost_cells: Collection[int] = ()
     idle_cells: Collection[int] = ()
     """Cells that do not serve, and so have not compared their stores with their position files."""
+    interrupted_cells: Collection[int] = ()
+    """Cells that were held before this command began."""
 
 
 @dataclass
@@ -60,14 +62,15 @@ def plan_recovery(config: ClusterConfig, evidence: Evidence, now_ms: int) -> Rec
     """Return None if every store can be served as it is."""
     states, slot_maps = evidence.states, evidence.slot_maps
     problems = {cell: found for cell in states if (found := _diagnose_store(cell, evidence))}
-    if not (problems or evidence.lost_cells or evidence.idle_cells):
+    held_cells = {*problems, *evidence.idle_cells, *(c for c in states if states[c].is_held)}
+    if not (held_cells or evidence.lost_cells):
         return None
     heirs = sorted(filter(config.get_shard_count, states), key=lambda cell: cell not in problems)
     if not heirs:
         raise ConfigError("no cell with shards is left")
     base = find_latest_map(slot_maps) if slot_maps else evidence.known_map
     fit = fit_slot_map(slot_maps, base, heirs)
-    plan = RecoveryPlan(fit.slot_map, {*problems, *evidence.idle_cells, *fit.discarded_counts})
+    plan = RecoveryPlan(fit.slot_map, held_cells | fit.discarded_counts.keys())
     plan.findings += [(Loss.ANY, f"cell {cell} is given up") for cell in evidence.lost_cells]
     plan.findings += [(loss, f"cell {cell}: {text}") for cell, (loss, text) in problems.items()]
     for cell in sorted(set(evidence.idle_cells) - problems.keys()):
@@ -98,7 +101,7 @@ def _diagnose_store(cell: int, evidence: Evidence) -> tuple[Loss, str] | None:
         return Loss.ANY, state.stop_reason.partition(";")[0]
     if cell not in evidence.slot_maps and known_map.has_slots(cell):
         return Loss.ANY, "the store is empty"
-    if state.is_held:
+    if cell in evidence.interrupted_cells:
         return Loss.NONE, "an interrupted command has left the store held"
     if cell not in evidence.slot_maps:
         return None

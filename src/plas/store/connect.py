@@ -32,7 +32,8 @@ def get_sqlite_address(config: ClusterConfig, cell: int) -> str:
 
 def create_store(config: ClusterConfig, cell: int) -> RollbackDetector:
     """Return the cell's store. It connects on first use."""
-    return RollbackDetector(create_back_end(config, cell), cell >= config.get_initial_cell_count())
+    has_other_cells = any(map(config.get_shard_count, set(range(len(config.cells))) - {cell}))
+    return RollbackDetector(create_back_end(config, cell), has_other_cells)
 
 
 def build_layout(config: ClusterConfig, cell: int) -> Layout:

@@ -354,8 +354,11 @@ class Store(Protocol):
         missing shards below `shard_count`. If `body` is then the stored map, the other shards are
         removed: each loses its owner and its whole log, and gets the next epoch. Nothing changes if
         the stored version is below `min_version`, so that a rolled-back store keeps the map of its
-        data. The first map of an added cell also sets its recovery version.
+        data.
         """
+
+    async def join_fleet(self, slot_map: SlotMapRow) -> None:
+        """If the store is uninitialized, store `slot_map`, also as its recovery version."""
 
     async def set_stop_reason(self, reason: str, recovery_version: int) -> None:
         """Make every write raise `StorePermanentError(reason)` until a recovery.

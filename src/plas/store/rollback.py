@@ -52,11 +52,11 @@ class RollbackDetector:
     their restarts. `commit` never returns `COMMIT_MISSING`.
     """
 
-    def __init__(self, store: Store, is_added_cell: bool = False) -> None:
-        """Until an added cell has stored a map, reported positions can be of a former store."""
+    def __init__(self, store: Store, has_other_cells: bool = False) -> None:
+        """With other cells, their slot map tells whether an empty store has lost its data."""
         self._recovery_version = 0
         self._store = store
-        self._is_added_cell = is_added_cell
+        self._has_other_cells = has_other_cells
         self._positions: dict[int, Position] = {}
         self._reported_positions: dict[tuple[int, int], Position] = {}
         """The highest that other nodes have reported, by shard and recovery version."""
@@ -74,6 +74,7 @@ class RollbackDetector:
         self.purge_log = store.purge_log
         self.remove_scheduler = store.remove_scheduler
         self.exchange_slot_map = store.exchange_slot_map
+        self.join_fleet = store.join_fleet
         self.set_stop_reason = store.set_stop_reason
         self.raise_epochs = store.raise_epochs
         self.read_state = store.read_state
@@ -127,8 +128,8 @@ class RollbackDetector:
         confirmed = self.list_positions()
         reported = [ShardPosition(*key, *item) for key, item in self._reported_positions.items()]
         membership = await self._store.send_heartbeat(scheduler)
-        if self._is_added_cell and not membership.is_initialized():
-            reported = []
+        if self._has_other_cells and not membership.is_initialized():
+            reported = []  # They can be of a former store, which a recovery has given up.
         if membership.recovery_version > self._recovery_version:
             self._recovery_version, self._lost = membership.recovery_version, None
             self._positions, self._acquisitions = {}, {}

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import CellEntry, SlotMap, SlotMapCache, has_missed_change
 from plas.runtime.config import ClusterConfig, ConfigError
-from plas.store.interface import StoreUnavailableError
+from plas.store.interface import SlotMapRow, StoreUnavailableError
 from plas.store.rollback import RollbackDetector
 
 
@@ -67,8 +67,22 @@ class StoredSlotMap(SlotMapCache):
             self.offered = slot_map
             self._has_offer.set()
 
-    def can_store_offer(self) -> bool:
-        return not has_missed_change(self.current, self.offered, self._cell)
+    async def check_empty_store(self, is_offer_current: bool) -> None:
+        """Store the offered map if it expects no data in this cell, or else stop if it is current.
+
+        A position file can have a map that a recovery has replaced.
+        """
+        offered, cell = self.offered, self._cell
+        expects_data = offered.has_slots(cell) or cell in offered.min_map_versions
+        if offered.version and not expects_data:
+            body = msgspec.msgpack.encode(offered)
+            await self._store.join_fleet(
+                SlotMapRow(offered.version, body, offered.get_shard_count(cell))
+            )
+        elif is_offer_current and expects_data:
+            await self.synchronize()  # `plas init` can have ended since the last heartbeat.
+            if not self.current.version:
+                await self._store.stop_cell(f"the store of cell {cell} is empty")
 
     async def synchronize(self) -> None:
         """Use the stored map. Once `store_offers` runs, first store the offered one if later."""

@@ -45,10 +45,8 @@ class StartupCheck:
             await slot_maps.store_offer()
             has_all_answers = len(answered) == len(self._list_other_cells())
             return has_serving_cell or has_all_answers or waited_s >= ANSWER_TIMEOUT_S
-        is_initial_cell = slot_maps.current.has_slots(self._cell)
-        # A position file can have a map that a recovery has replaced, so it stops no added cell.
-        if not is_initial_cell and (has_serving_cell or slot_maps.can_store_offer()):
-            await slot_maps.store_offer()
+        await slot_maps.check_empty_store(is_offer_current=has_serving_cell)
+        is_initial_cell = self._cell < self._config.get_initial_cell_count()
         level = logging.WARNING if waited_s >= WARNING_DELAY_S else logging.INFO
         if level > self._logged_level:
             self._logged_level = level

@@ -252,6 +252,11 @@ class PostgresStore:
             call = "CALL exchange_slot_map($1, $2, $3, $4, NULL)"
             return bytes(await connection.fetchval(call, version, body, shard_count, min_version))
 
+    async def join_fleet(self, slot_map: SlotMapRow) -> None:
+        async with self._use_schema() as connection:
+            arguments = msgspec.structs.astuple(slot_map)
+            await connection.execute("CALL join_fleet($1, $2, $3)", *arguments)
+
     async def set_stop_reason(self, reason: str, recovery_version: int) -> None:
         async with self._use_schema() as connection:
             await connection.execute("CALL set_stop_reason($1, $2)", reason, recovery_version)

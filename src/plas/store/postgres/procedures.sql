@@ -545,9 +545,6 @@ BEGIN
     PERFORM FROM layout FOR UPDATE;
     PERFORM check_writable();  -- A hold can have had the lock.
     IF (SELECT map_version FROM layout) >= min_version THEN
-        UPDATE layout SET restored_at_ms = new_version
-            WHERE new_version > 0 AND cell >= cell_count AND map_version = 0
-            AND NOT EXISTS (SELECT FROM shards WHERE epoch > 0);
         PERFORM store_slot_map(new_version, new_body, new_shard_count);
     END IF;
     UPDATE layout SET map_version = map_version RETURNING slot_map INTO stored_body;

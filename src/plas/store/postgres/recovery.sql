@@ -1,4 +1,18 @@
--- The routines that stop, hold and recover a store. `layout.restored_at_ms` is its recovery version.
+-- The routines that join, stop, hold and recover a store. `layout.restored_at_ms` is its recovery version.
+
+CREATE PROCEDURE join_fleet(new_version bigint, new_body bytea, new_shard_count integer)
+LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE layout SET map_version = map_version;
+    PERFORM check_writable();
+    UPDATE layout SET restored_at_ms = new_version
+        WHERE map_version = 0 AND NOT EXISTS (SELECT FROM shards WHERE epoch > 0);
+    IF FOUND THEN
+        PERFORM store_slot_map(new_version, new_body, new_shard_count);
+    END IF;
+    COMMIT;
+    PERFORM confirm_replication();
+END $$;
 
 CREATE PROCEDURE set_stop_reason(reason text, recovery_version bigint) LANGUAGE plpgsql AS $$
 BEGIN

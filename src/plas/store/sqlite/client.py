@@ -29,6 +29,7 @@ from plas.store.sqlite.messages import (
     Failure,
     FromStore,
     Hold,
+    JoinFleet,
     LookUpKeys,
     Migrate,
     Open,
@@ -109,6 +110,9 @@ class SqliteClient:
         self, version: int, body: bytes, shard_count: int, min_version: int = 0
     ) -> bytes:
         return (await self._call(ExchangeSlotMap(version, body, shard_count, min_version))).slot_map
+
+    async def join_fleet(self, slot_map: SlotMapRow) -> None:
+        await self._call(JoinFleet(slot_map))
 
     async def set_stop_reason(self, reason: str, recovery_version: int) -> None:
         await self._call(SetStopReason(reason, recovery_version))

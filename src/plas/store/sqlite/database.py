@@ -61,9 +61,6 @@ PRAGMA journal_size_limit = 67108864;
 _TRIMMED_ROWS_PER_NEW_ROW = 2
 _TRIMMED_ROWS_PER_HEARTBEAT = 128
 
-_NEW_ADDED_CELL_QUERY = """SELECT 1 FROM layout WHERE cell >= cell_count AND map_version = 0
-    AND NOT EXISTS (SELECT 1 FROM shards WHERE epoch > 0)"""
-
 _TRANSIENT_ERROR_CODES = (
     sqlite3.SQLITE_BUSY,
     sqlite3.SQLITE_CANTOPEN,
@@ -138,6 +135,13 @@ class SqliteDatabase:
             if read_versions(self._connection)[0] <= recovery_version:
                 self._execute("UPDATE layout SET stop_reason = ?", (reason,))
 
+    def join_fleet(self, slot_map: SlotMapRow) -> None:
+        with self.transaction():
+            if not self.read_state().membership.is_initialized():
+                set_recovery_version(self._connection, slot_map.version)
+                self._store_slot_map(slot_map)
+            self._force_flush(0)
+
     def raise_epochs(self, min_epoch: int) -> None:
         with self.transaction():
             self._execute("UPDATE shards SET epoch = max(epoch, ?)", (min_epoch,))
@@ -176,8 +180,6 @@ class SqliteDatabase:
             if self._execute(
                 "SELECT 1 FROM layout WHERE map_version >= ?", (min_version,)
             ).fetchall():
-                if version and self._execute(_NEW_ADDED_CELL_QUERY).fetchall():
-                    set_recovery_version(self._connection, version)
                 self._store_slot_map(SlotMapRow(version, body, shard_count))
             self._force_flush(0)
             stored_body = read_slot_map(self._connection)

@@ -75,6 +75,10 @@ class ExchangeSlotMap(Message):
     min_version: int
 
 
+class JoinFleet(Message):
+    slot_map: SlotMapRow
+
+
 class SetStopReason(Message):
     reason: str
     recovery_version: int
@@ -118,6 +122,7 @@ Operation = (
     | RaiseEpochs
     | PurgeLog
     | ReadState
+    | JoinFleet
     | Hold
     | Release
     | EchoPayload

@@ -28,6 +28,7 @@ from plas.store.sqlite.messages import (
     ExchangeSlotMap,
     Failure,
     Hold,
+    JoinFleet,
     LookUpKeys,
     Migrate,
     Open,
@@ -184,6 +185,8 @@ class SqliteServer:
             case ExchangeSlotMap(version, body, shard_count, min_version):
                 slot_map = writer.exchange_slot_map(version, body, shard_count, min_version)
                 return Success(request_id, slot_map=slot_map)
+            case JoinFleet(map_row):
+                writer.join_fleet(map_row)
             case SetStopReason(reason, recovery_version):
                 writer.set_stop_reason(reason, recovery_version)
             case RaiseEpochs(min_epoch):
