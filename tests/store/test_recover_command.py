@@ -105,7 +105,7 @@ def test_store_is_served_only_after_its_initialization_or_recovery(request, tmp_
         assert fleet.run_command("init").stdout == "initialized the cells [0]\n"
         calls = fleet.run_call("kept")
         assert fleet.run_command("init").stdout == "the fleet is initialized already\n"
-        assert fleet.run_command("recover").stdout == "no store needs a recovery\n"
+        assert fleet.run_command("recover").stdout.startswith("no store needs a recovery")
         fleet.back_up()
         fleet.run_call("lost")
         fleet.stop()

@@ -54,5 +54,10 @@ def run(arguments: argparse.Namespace) -> int:
     config_path = arguments.config or arguments.data_dir / CONFIG_FILE
     options = RecoveryOptions(Loss.ANY if arguments.accept_loss else Loss.NONE, arguments.lost_cell)
     slot_map = uvloop.run(recover_fleet(load_config(config_path), config_path, options, print))
-    print("recovered; back up every cell now" if slot_map else "no store needs a recovery")
+    if slot_map is not None:
+        print("recovered; back up every cell now")
+    elif arguments.accept_loss:
+        print("no store needs a recovery")
+    else:
+        print("no store needs a recovery; after a restore by other tools, pass --accept-loss")
     return 0
