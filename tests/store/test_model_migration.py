@@ -151,6 +151,21 @@ def test_plas_up_migrates_a_killed_fleet(tmp_path, release, back_end):
             check_stored_calls(client, description["programs"])
 
 
+def test_new_directory_migrates_the_fleet_of_an_external_database(tmp_path):
+    with PostgresServer(tmp_path) as postgres:
+        description = unpack_fixture(tmp_path / "lost", postgres, "models-0.4.0-")
+        data_dir, config_path = tmp_path / "cluster", tmp_path / "cluster" / "cluster.toml"
+        with (
+            pytest.raises(ConfigError, match="--adopt"),
+            start_cluster(data_dir, "--store", postgres.url),
+        ):
+            pass
+        for cell in range(3):
+            run_plas("store", "--config", config_path, "--cell", cell, "--adopt").check_returncode()
+        with start_cluster(data_dir, "--store", postgres.url) as client:
+            check_sequences(client, description["programs"])
+
+
 def test_migration_keeps_an_interrupted_resize_open(tmp_path):
     description = unpack_fixture(tmp_path / "cluster", prefix="resizing-0.4.0-")
     with start_cluster(tmp_path / "cluster") as client:
@@ -180,10 +195,10 @@ def run_stores(data_dir):
         )
         config_path.write_text(
             f'secret = "{json.loads(identity)["secret"]}"\nshard_count = 2\n'
-            + "initial_cell_count = 1\n"
             + "".join(
-                f'[[cells]]\nstore = "sqlite://{address}"\nschedulers = ["{scheduler_address}"]\n'
-                for address in addresses
+                f'[[cells]]\nstore = "sqlite://{address}"\nmodel = "{model}"\n'
+                f'schedulers = ["{scheduler_address}"]\n'
+                for address, model in zip(addresses, ("large", "small", "old"), strict=True)
             )
         )
         for cell, address in enumerate(addresses):
@@ -211,6 +226,7 @@ def test_scheduler_stops_until_the_command_has_run(tmp_path):
         for _ in range(2):
             command = run_plas("migrate", "--config", config_path)
             assert "the cells [1, 2] have no programs" in command.stdout, command.stderr
+    assert [count_results(tmp_path / "cluster", cell) for cell in (1, 2)] == [0, 0]
     with start_cluster(tmp_path / "cluster") as client:
         check_fleet(client, description)
 

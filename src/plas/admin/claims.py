@@ -45,6 +45,7 @@ def fit_slot_map(slot_maps: Mapping[int, SlotMap], base: SlotMap, heirs: Sequenc
         for slot_map in (base, *slot_maps.values())
         for assignment in (slot_map.get_source(), slot_map.assignment)
         for slot in assignment.boundaries
+        if slot <= base.assignment.boundaries[-1]  # A map from before `plas migrate` has more.
     }
     sources: list[SlotRange] = []
     targets: list[SlotRange] = []

@@ -28,6 +28,6 @@ def run(arguments: argparse.Namespace) -> int:
     if slot_map and (unused_cells := [cell for cell in cells if cell not in slot_map.cells]):
         print(
             f"the cells {unused_cells} have no programs; give them slots with `plas resize`, or "
-            "set their `shard_count` to 0, move their engine hosts and delete their stores"
+            "set their `shard_count` to 0 and stop their stores and schedulers"
         )
     return 0

@@ -3,6 +3,7 @@
 import dataclasses
 import logging
 import math
+from collections import Counter
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -32,18 +33,19 @@ def adopt_cell_models(identity: Identity) -> None:
     identity.served_models = [name for name in is_retired if not is_retired[name]]
     identity.retired_models = [name for name in is_retired if is_retired[name]]
     heirs = [cell for cell in cells if cell.shard_count and cell.model == first_model]
+    moved_counts = Counter[str]()
     for index, cell in running.items():
         engine_count = 0 if cell.is_model_retired else cell.target_engine_count or cell.engine_count
         if cell.model == first_model:
             cell.model_engine_counts = {cell.model: engine_count} if engine_count else {}
         else:
+            moved_counts[cell.model] += engine_count
             identity.unmigrated_cells[index] = replace(cell, model="", is_model_retired=False)
             cell.shard_count = cell.engine_count = cell.target_engine_count = 0
-    for index, size in identity.unmigrated_cells.items():
-        for position, heir in enumerate(heirs if size.target_engine_count else ()):
-            counts, model = heir.model_engine_counts, cells[index].model
-            added_count = split_evenly(size.target_engine_count, len(heirs), position)
-            counts[model] = max(counts.get(model, 0) + added_count, heir.shard_count)
+    for model, engine_count in (+moved_counts).items():
+        for position, heir in enumerate(heirs):
+            counts = heir.model_engine_counts
+            counts[model] = max(split_evenly(engine_count, len(heirs), position), 1)
             heir.engine_count = heir.target_engine_count = sum(counts.values())
     for cell in cells:
         cell.model, cell.is_model_retired = "", False

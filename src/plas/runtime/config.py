@@ -169,7 +169,10 @@ class ClusterConfig(Settings, frozen=True):
         return 256 if any(cell.store.startswith("postgres") for cell in self.cells) else 8192
 
     def get_initial_cell_count(self) -> int:
-        return self.initial_cell_count or len(self.cells)
+        """In a file of release 0.3.0 or 0.4.0, the cells of further models are added cells."""
+        names = [cell.model for cell in self.cells]
+        added_cells = (cell for cell, name in enumerate(names) if name not in ("", names[0]))
+        return self.initial_cell_count or (names[0] and next(added_cells, 0)) or len(names)
 
     def list_model_names(self) -> list[str]:
         """Return the served and the retired models."""

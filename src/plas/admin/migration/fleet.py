@@ -177,6 +177,14 @@ async def _store_map(stores: FleetStores, slot_maps: dict[int, SlotMap], migrate
         row = build_map_row(migrated, cell)
         await store.exchange_slot_map(row.version, row.body, row.shard_count)
 
+    async def empty_store(cell: int, store: Store) -> None:
+        if slot_maps[cell].needs_migration():
+            await store_map(cell, store)
+        for row in (await store.read_state()).membership.shards:
+            while row.commit_number and await store.purge_log(row.shard):
+                pass
+
     outdated_cells = {cell for cell, slot_map in slot_maps.items() if slot_map.needs_migration()}
     await stores.run_operation(outdated_cells & migrated.cells.keys(), store_map)
-    await stores.run_operation(outdated_cells - migrated.cells.keys(), store_map)
+    retired_cells = outdated_cells | {c for c, own in slot_maps.items() if c not in own.cells}
+    await stores.run_operation(retired_cells - migrated.cells.keys(), empty_store)

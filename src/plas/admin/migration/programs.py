@@ -82,8 +82,10 @@ class ProgramMigration:
         """During a resize, the source has a part until the target has imported it."""
         slot_map = self._slot_map
         slot = slot_map.compute_slot(*split_program_key(key)) + model_index * slot_map.count_slots()
-        assignments = slot_map.assignment, slot_map.get_source()
-        return list(dict.fromkeys(assignment.get_shard(slot) for assignment in assignments))
+        shards = (item.get_shard(slot) for item in (slot_map.assignment, slot_map.get_source()))
+        # A recovery can have given the slots of a lost cell to one of another model.
+        indexes = slot_map.model_table.legacy_model_indexes
+        return [shard for shard in dict.fromkeys(shards) if indexes.get(shard[0], 0) == model_index]
 
     async def _find_parts(self, key: str) -> tuple[StoredPart | None, list[StoredPart]]:
         """Return the program's part in the first model, and those in the further ones."""
