@@ -103,9 +103,15 @@ def test_only_model_is_replaced_only_by_one_that_is_named_for_it():
 
 
 def test_model_of_a_cell_is_served_by_the_whole_fleet():
-    slot_map = apply_config(ClusterConfig([CellSettings(model=name) for name in "ab"]))
+    cells = [CellSettings(model=name) for name in "ab"]
+    slot_map = apply_config(ClusterConfig(cells, initial_cell_count=2))
     assert list_names(slot_map) == ["a", "b"]
     assert {slot_map.locate_program("t", f"p{index}")[0] for index in range(50)} == {0, 1}
+
+
+def test_released_file_keeps_its_initial_cells():
+    config = ClusterConfig([CellSettings(model=name) for name in "aab"])
+    assert (config.get_initial_cell_count(), config.list_model_names()) == (2, ["a", "b"])
 
 
 @pytest.mark.parametrize(
