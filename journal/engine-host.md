@@ -30,6 +30,8 @@ Standalone engines have a timer each and no minimum interval, because each reply
 
 ## Rebalancing without a coordinator
 
+[A balancer](fleet-servers.md) has replaced this design. Its code and the experiment are in release 0.4.0.
+
 **Problem.** A shard's programs can use only its engines, so a lost or added host must not leave the
 shards uneven. All hosts see the same counts at the same time, and a drain takes up to a minute.
 

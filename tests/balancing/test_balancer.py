@@ -148,6 +148,17 @@ def test_resize_moves_engines_at_once_but_only_within_cells():
     assert fleet.count_primaries() == [6, 2, 1, 1]
 
 
+def test_resize_returns_the_engines_of_an_added_cell_but_takes_none_of_a_removed_one():
+    fleet = build_fleet(4, 4, 4)
+    for engine in fleet.list_engines((2, 0)):
+        engine.shards = [(0, 0)]
+    source, cells = fleet.slot_map.assignment, {c: fleet.slot_map.cells[c] for c in (0, 2)}
+    target = plan_assignment(source, {(0, 0): 1, (2, 0): 1})
+    fleet.slot_map = replace(fleet.slot_map, resize=Resize(1, source, cells, target))
+    fleet.run_for(SETTLE_S)
+    assert all(engine.shards == [(engine.cell, 0)] for engine in fleet.engines.values())
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_any_fleet_settles_with_every_shard_served_and_no_idle_engine_beside_a_backlog(seed):
     rng = random.Random(seed)

@@ -1,5 +1,6 @@
 """Engines serve the shards of other cells, in whole fleets on virtual time."""
 
+import asyncio
 import random
 import signal
 from contextlib import ExitStack
@@ -8,11 +9,15 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from plas.deploy.local_resize import plan_cell_sizes
+from plas.engine.adapter.token_count import TokenCounter
 from plas.engine.host.group import EngineGroup
-from plas.protocol.engines import AttachEngine, DetachEngine
+from plas.protocol.engines import AttachEngine, DetachEngine, PromptCounted
 from plas.protocol.settings import HOST_LEASE_S
-from plas.scheduler.balancing.balancer import MIN_LOAN_S, MOVE_DELAY_S
+from plas.scheduler.balancing.balancer import MIN_LOAN_S, MOVE_DELAY_S, ModelPlanner
 from tests.balancing.virtual_fleet import run_virtual_fleet
+from tests.fault_simulation.fleet.history import Request
+from tests.fault_simulation.fleet.http_client import HttpClient
 
 SETTLE_S = MOVE_DELAY_S + MIN_LOAN_S + 10
 PROGRAM_IDS = [f"p{index}" for index in range(24)]
@@ -105,7 +110,10 @@ def test_backlog_uses_the_spare_engines_of_other_cells_and_returns_them(start_fl
 
 
 @pytest.mark.parametrize("roles", [["store"], ["scheduler"]])
-def test_shared_engines_of_a_failed_cell_serve_others_and_keep_its_attempts(start_fleet, roles):
+def test_shared_engines_of_a_failed_cell_serve_others_and_keep_its_attempts(
+    start_fleet, roles, monkeypatch
+):
+    monkeypatch.setattr("plas.policy.policy.plan_returns", lambda *_: [])  # No move for speed.
     fleet = start_fleet(2, 0, 0)
     task = fleet.start_calls(fleet.list_program_ids((0, 0), 2), 4000)
     fleet.run_for(2)
@@ -227,3 +235,55 @@ def test_engine_serves_a_cell_again_that_was_restored_after_its_loan(start_fleet
     fleet.start(roles=["store", "gateway"])
     fleet.recover()
     fleet.wait_for_calls(fleet.start_calls(PROGRAM_IDS))
+
+
+@pytest.mark.parametrize("start_fleet", ["servers"], indirect=True)
+def test_backlog_of_one_shard_starves_no_other_shard_of_its_server(start_fleet):
+    fleet = start_fleet(1, 0)
+    backlog = fleet.start_calls(fleet.list_program_ids((0, 0), 80), 200)
+    fleet.run_for(3)
+    for program_id in fleet.list_program_ids((1, 0), 3):
+        fleet.wait_for_calls(fleet.start_calls([program_id]))
+    assert sum(shard == (0, 0) for _, shard, _ in fleet.dispatches) < 40
+    fleet.wait_for_calls(backlog)
+
+
+@pytest.mark.parametrize("start_fleet", ["servers"], indirect=True)
+def test_one_shard_can_fill_all_slots_of_a_shared_server(start_fleet):
+    fleet = start_fleet(1, 0, 0, 0)
+    task = fleet.start_calls(fleet.list_program_ids((2, 0), 6), 500)
+    fleet.run_for(1)
+    assert len(fleet.dispatches) == 4
+    fleet.wait_for_calls(task)
+
+
+@pytest.mark.parametrize("start_fleet", ["servers"], indirect=True)
+def test_token_count_is_answered_if_its_engine_has_left_the_shard(start_fleet, monkeypatch):
+    async def count_slowly(_counter, command, _salt):
+        group = fleet.hosts["host-0"]._groups[0, 0]
+        group.attachment_commands += [AttachEngine(0, (1, 0), True)]
+        await asyncio.sleep(2)
+        group.attachment_commands += [DetachEngine(0)]
+        await asyncio.sleep(2)
+        assert not group.engines
+        return PromptCounted(command.engine, command.query_id, 7)
+
+    fleet = start_fleet(1, 1)
+    monkeypatch.setattr(TokenCounter, "answer_command", count_slowly)
+    monkeypatch.setattr(ModelPlanner, "plan_orders", lambda *_: [])
+    fleet.gateway_cell = 0
+    body = {"model": "simulated", "messages": [{"role": "user", "content": "task"}]}
+    request = Request("POST", "/v1/messages/count_tokens", {}, body)
+    reply = fleet.run_command(HttpClient(fleet, "t", random.Random(1))._send_request(request))
+    assert reply.body == {"input_tokens": 7}
+
+
+@pytest.mark.parametrize("start_fleet", ["simulated"], indirect=True)
+def test_host_of_a_cell_that_a_resize_has_not_added_yet_serves_the_others(start_fleet):
+    fleet = start_fleet(0)
+    fleet.apply_sizes(plan_cell_sizes(fleet.identity.cell_sizes, 2, 1, 2, None))
+    fleet.start_host("host-1", 1, 2)
+    fleet.wait_for_calls(fleet.start_calls(PROGRAM_IDS))
+    fleet.resize(2)
+    fleet.run_for(SETTLE_S)
+    assert fleet.count_engines() == [1, 1]

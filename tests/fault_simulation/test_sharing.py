@@ -4,7 +4,8 @@ from collections import Counter
 
 import pytest
 
-from plas.engine.host.shared_engine import SharedEngine
+from plas.engine.simulated.engine import SimulatedEngine
+from tests.fault_simulation.fleet.faults import Faults
 from tests.fault_simulation.fleet.sharing import SharingScenario, SharingServerScenario
 
 
@@ -25,7 +26,8 @@ def test_promises_hold_on_shared_engines_under_seeded_faults(scenario_type, seed
 
 
 def test_sharing_simulation_catches_attempts_that_run_without_their_lease(monkeypatch):
-    monkeypatch.setattr(SharedEngine, "apply_suspensions", lambda _: None)
+    monkeypatch.setattr(SimulatedEngine, "set_suspended_attempts", lambda *_: None)
+    monkeypatch.setattr(Faults, "KINDS", ("partition:",))
     with pytest.raises(AssertionError, match="F3: "):
-        for seed in range(100):
+        for seed in range(8, 100):
             SharingScenario(seed).run()

@@ -184,9 +184,10 @@ class Coordinator:
                     raise ShardUnavailableError(f"shard {shard} of cell {cell} has no engine")
             for spec in (engine.spec for item in stats.values() for engine in item.engines):
                 capacities.setdefault(spec.cell, {})[spec.name] = _compute_capacity(spec)
+        all_capacities = [value for values in capacities.values() for value in values.values()]
         weights: dict[ShardAddress, float] = {}
         for cell, shard in list_shards(cells):
-            mean_capacity = fmean(capacities[cell].values() or [1.0])
+            mean_capacity = fmean(capacities[cell].values() or all_capacities or [1.0])
             engine_count = (self._engine_counts or {}).get(cell, len(capacities[cell]))
             shard_engines = range(shard, engine_count, cells[cell].shard_count)
             weights[cell, shard] = mean_capacity * max(1, len(shard_engines))

@@ -17,6 +17,8 @@ from tests.fault_simulation.fleet.scenario import FleetScenario
 from tests.fault_simulation.fleet.servers import ServerDeployment, ServerFleetScenario
 
 RANDOM_ORDER_PROBABILITY = 0.3
+MAX_ENTRIES_PER_INSTANT = 2
+"""The work up to the end of a lease, and the step that was then in progress."""
 
 
 class FirstCellHosts:
@@ -92,6 +94,13 @@ class SharingScenario(SharingChecks, FleetScenario):
             self.counts["retried_call"] += sum(
                 n > 1 for n in Counter(c for c, _ in attempts).values()
             )
+            for attempt_key, entries in attempts.items():
+                # The ledger dates work after the end of a lease back to that end.
+                assert entries[0]["time_unix_s"], f"F3: {attempt_key} of {key} ran before a lease"
+                counts = Counter(round(entry["time_unix_s"], 4) for entry in entries)
+                assert max(counts.values()) <= MAX_ENTRIES_PER_INSTANT, (
+                    f"F3: the attempt {attempt_key} of {key} ran without a lease"
+                )
             for (earlier_key, earlier), (later_key, later) in pairwise(sorted(attempts.items())):
                 ended_at, started_at = earlier[-1]["time_unix_s"], later[0]["time_unix_s"]
                 assert earlier_key[0] != later_key[0] or ended_at <= started_at, (

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable
+from itertools import filterfalse
 
 from xxhash import xxh3_64_intdigest
 
@@ -32,7 +33,7 @@ class Attachments:
         self._assigned_groups: dict[int, list[EngineGroup]] = {}
         """The `HostedEngine.assigned_groups` by index, which outlast a server's restart."""
         self._has_joined = False
-        """Whether a slot map has had the host's cell. Until then, its engines wait for a resize."""
+        """Whether a slot map has had the host's cell. Until then, a resize can still add it."""
         self._search_tick = SEARCH_TICKS * xxh3_64_intdigest(host.encode())
         self._searched_cell: int | None = None
 
@@ -78,7 +79,7 @@ class Attachments:
     def tick(self, slot_map: SlotMap, is_map_current: bool, now: float) -> None:
         """Call this once per heartbeat interval."""
         self._has_joined |= self._cell in slot_map.cells
-        if is_map_current and self._has_joined:
+        if is_map_current:
             self._leave_removed_shards(slot_map, now)
         stranded = [hosted for hosted in self.engines.values() if hosted.is_stranded()]
         available = [g for g in self.get_used_groups(slot_map).values() if g.is_available]
@@ -87,7 +88,7 @@ class Attachments:
             self._searched_cell = None
         elif not available:
             self._search_other_cells(slot_map)
-        elif self._has_joined:
+        else:
             for hosted in stranded:
                 group = available[hosted.engine.spec.engine % len(available)]
                 logger.info(
@@ -99,11 +100,14 @@ class Attachments:
             hosted.update_attachments(now)
 
     def _leave_removed_shards(self, slot_map: SlotMap, now: float) -> None:
-        for shard, group in self.groups.items():
-            if not slot_map.has_shard(shard) and (group.engines or group.dispatches):
-                group.release_engines(now)
+        def is_removed(group: EngineGroup) -> bool:
+            is_expected = group.cell == self._cell and not self._has_joined
+            return not (is_expected or slot_map.has_shard((group.cell, group.shard)))
+
+        for group in filter(is_removed, self.groups.values()):
+            group.release_engines(now)
         for groups in self._assigned_groups.values():
-            groups[:] = (group for group in groups if slot_map.has_shard((group.cell, group.shard)))
+            groups[:] = filterfalse(is_removed, groups)
 
     def _search_other_cells(self, slot_map: SlotMap) -> None:
         """Each host starts at another cell, so that the engines of a failed cell are spread."""

@@ -104,20 +104,22 @@ class ModelPlanner:
             allocation.apply_order(order)
 
     def _move_primaries(self, allocation: Allocation, slot_map: SlotMap, now: float) -> None:
-        """A resize gives each cell the slots for its engines, so it moves engines only in cells."""
+        """A resize plans each cell's slots by its engines, which then follow their new slots."""
         resize = slot_map.resize
         if (assignment := resize.target if resize else slot_map.assignment) is None:
             return
-        slot_counts = assignment.count_slots()
-        scopes: defaultdict[int | None, dict[ShardAddress, int]] = defaultdict(dict)
-        for shard in allocation.names_by_shard:
-            scopes[shard[0] if resize else None][shard] = slot_counts[shard]
-        for scope in (scope for scope in scopes.values() if any(scope.values())):
-            balance = PrimaryBalance(allocation, scope, self._can_reach)
-            balance.return_engines()
-            delay_s = 0.0 if resize else MOVE_DELAY_S
-            receivers = self._deficit_ages.select_old_keys(balance.list_receivers(), delay_s, now)
-            balance.move_engines(receivers)
+        cells, all_counts = (
+            resize.target_cells if resize else slot_map.cells,
+            assignment.count_slots(),
+        )
+        slot_counts = {s: all_counts[s] for s in allocation.names_by_shard if s[0] in cells}
+        if not any(slot_counts.values()):
+            return
+        balance = PrimaryBalance(allocation, slot_counts, self._can_reach, crosses_cells=not resize)
+        balance.return_engines()
+        delay_s = 0.0 if resize else MOVE_DELAY_S
+        receivers = self._deficit_ages.select_old_keys(balance.list_receivers(), delay_s, now)
+        balance.move_engines(receivers)
 
 
 class Balancer:

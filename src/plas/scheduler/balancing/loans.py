@@ -7,8 +7,9 @@ from plas.protocol.balancing import AttachedEngine, Order
 from plas.protocol.slots import ShardAddress
 from plas.scheduler.balancing.allocation import Allocation
 
-BORROW_RATIO = 2.0
-"""An overloaded shard borrows a spare engine whose load is below its pressure by this factor."""
+BORROW_RATIO = 4.0
+"""An overloaded shard borrows a spare engine whose load is below its pressure by this factor.
+Each loan costs recomputes, which a smaller difference does not repay (journal/fleet-servers.md)."""
 RETURN_RATIO = 1.25
 RETURN_PRESSURE = 0.5
 """A shard returns an engine if it then has at most this pressure, or `RETURN_RATIO` times the load

@@ -19,8 +19,15 @@ class PrimaryBalance:
     """The surpluses of the shards that have `slot_counts`, over their quotas of all their speed."""
 
     def __init__(
-        self, allocation: Allocation, slot_counts: Mapping[ShardAddress, int], can_reach: CanReach
+        self,
+        allocation: Allocation,
+        slot_counts: Mapping[ShardAddress, int],
+        can_reach: CanReach,
+        *,
+        crosses_cells: bool,
     ) -> None:
+        """Without `crosses_cells`, an engine leaves a cell only for that of its host."""
+        self._crosses_cells = crosses_cells
         self._allocation = allocation
         self._can_reach = can_reach
         self._engines: dict[ShardAddress, list[AttachedEngine]] = {s: [] for s in slot_counts}
@@ -67,8 +74,11 @@ class PrimaryBalance:
     def _find_move(self, receiver: ShardAddress) -> tuple[AttachedEngine, ShardAddress] | None:
         """Return an engine of the shard with the largest surplus, preferably in the same cell."""
         surpluses, attached_names = self._surpluses, self._allocation.names_by_shard[receiver]
-        for shards in ([shard for shard in surpluses if shard[0] == receiver[0]], surpluses):
-            donor = max(shards, key=surpluses.__getitem__)
+        donors = [max((s for s in surpluses if s[0] == receiver[0]), key=surpluses.__getitem__)]
+        if self._crosses_cells:
+            donors = [shard for shard in donors if surpluses[shard] > 0]
+            donors.append(max(surpluses, key=surpluses.__getitem__))
+        for donor in donors:
             engines = [
                 item
                 for item in self._engines[donor]
@@ -76,7 +86,7 @@ class PrimaryBalance:
                 > MIN_GAP_RATIO * self._get_speed(item)
                 and self._can_reach(item, receiver)
             ]
-            if engines and (donor[0] != receiver[0] or surpluses[donor] > 0):
+            if engines:
                 return max(engines, key=lambda item: item.name in attached_names), donor
         return None
 

@@ -1,0 +1,72 @@
+# Servers belong to the fleet
+
+**Problem.** A host served one cell. It had three ways to help a shard there: rebalancing by count, moving a draining engine
+to an empty shard, and adding its largest server as a guest, whose calls bypassed the policy. Between cells it had none. A cell without
+engines rejected every new program, and a prompt failed if only another cell's server held it. With one owner per program,
+every shard also needs every model, even one with a single server.
+
+## One mechanism
+
+An engine has a list of shards. The first with a lease is its primary shard, and the others borrow it. A borrowed engine is an
+ordinary engine of the policy, with an `EngineShare`. A move is a new primary, followed by the end of the old shard's loan.
+The five guest bugs in this journal each came from a rule of the policy that guests lacked.
+
+A shard starts its attempt IDs at a random offset, so a shared engine translates no ID, and an unshared engine has no wrapper at all.
+
+## Who decides
+
+| Option | Why not |
+|---|---|
+| Each host, as before | 4,000 hosts would each need the demand of every shard, and would act together. The random delay that prevented that took 68 to 205 s |
+| Each shard asks other cells | Connections between all pairs of cells, and two borrowers choose the same lender |
+| Gateways relay the demand | SDK clients use only the gateways of a program's cell |
+| **One balancer, with soft state** | Chosen. One connection per scheduler, and one consistent view |
+
+The design said "on demand". Loans for load are, but the loan that gives a shard the longest context is standing. Otherwise the
+first call, the token count and `/v1/models` would each wait for an attachment. It adds one attachment per shard and model.
+
+A plan for 4,000 engines in 80 shards took 6 ms of CPU when steady, 32 ms in overload, and at most 107 ms after a zone's loss
+(one run of the tests' `FleetModel`). The balancer plans at most 2.5 times a second.
+
+## Dividing an engine
+
+| Option | Result |
+|---|---|
+| Equal fractions | With 80 shards each has 8 slots of active programs, so two long contexts in one shard are rejected beside an idle server |
+| Each shard sees the others' whole load | The shard whose call has just ended learns of the free slot first, and would always take it |
+| **Fractions by claim, and the others' load counted up to their fractions** | Chosen |
+
+The first two were rejected by reasoning. The proof needed three details that the first draft lacked. A claim must not fall during
+promotions, or the remaining work decays exponentially instead of ending. One earlier call can hold a shard's fraction for as
+long as all calls do. And the slot that each idle shard claims lets the total exceed the limit, unless shards also see the others' claims.
+The published bound is loose: in `tests/balancing/test_shared_bound.py`, the longest waits were about 190 s of 572 s.
+
+## When to lend
+
+`PYTHONPATH=. python journal/experiments/fleet_servers.py 0.55 SEED ENGINES...` simulates one period of `swing` at load 0.55.
+
+| Engines per shard, seed | Variant | Short p99 slowdown | Prefill over minimum | Orders |
+|---|---|---|---|---|
+| 4, 4, 4, 4; 1 | No balancer | 2.41 | 1.086 | |
+| | Lend at twice the load | 2.41 | 1.086 | 0 |
+| 1, 1, 1, 1; 2 | No balancer | 2.43 | 1.093 | |
+| | Lend at twice the load | 2.45 | 1.168 | 22 |
+| | The same, and end a loan when its engine is full | 2.43 | 1.194 | 30 |
+| | The same, with a cache full at 100% instead of 70% | 2.43 | 1.166 | 16 |
+| | Three times | 2.43 | 1.127 | 8 |
+| | **Four times** | 2.43 | 1.116 | 6 |
+| 1, 1, 1, 0; 2 | Twice | 2.45 | 1.188 | 19 |
+| | **Four times** | 2.47 | 1.158 | 9 |
+| 1; 1 | One shard | 2.60 | 1.134 | |
+| 1, 0, 0, 0; 1 | Four shards share it | 2.47 | 1.199 | 3 |
+
+None of these rejected a program. I expected loans between single engines to help, since larger pools do. They do not: each loan recomputes
+the contexts that move, twice, and the lender's own peak follows within a minute. A ratio of four keeps them for engines that are nearly idle.
+
+## What failed
+
+- **The first second.** With periodic reports alone, `/v1/cluster` showed all engines before the other shards knew of them, and a long prompt
+  failed for good. A longer context is now reported and announced at once.
+- **An engine without a lease stayed suspended** when a healthy shard joined it. A test of a failed cell found that.
+- **A host forgot a cell's epochs** with its connection. After a recovery, that cell repeated them, and the host obeyed none of its owners.
+- **The check for work without a lease saw nothing,** because the ledger dates such work back to the end of the lease.
