@@ -52,6 +52,9 @@ takes one step whatever its alias has meant; in 0.4.0, one move doubled the medi
   the gateway whose status has ended `plas reload`. It would answer 404 for an added model, or bind a new
   program to the old one. Such a shard redirects, and the gateway resends after 20 ms. Making the reload wait
   for every shard was rejected: one failed cell would fail each reload, and SIGHUP waits for nothing.
+- **Version 0 of the table is not good enough if the file names models.** It gives every name to the first
+  model. The fleet simulation's second seed ran a call for `small` in `old`, at a shard that had not received
+  the first table. A gateway whose file names a model therefore asks for version 1 at least.
 - **The earlier tables stay, as `replaced_models`.** No request reads them, but the rule for stale files below
   does. The last 100 suffice.
 - **A model keeps its index**, because released response IDs contain it.
