@@ -86,9 +86,12 @@ def test_cell_that_loses_its_host_rejects_no_program_and_gets_its_engines_back(s
     assert [fleet.list_connected_cells(f"host-{cell}") for cell in range(4)] == [{0}, {1}, {2}, {3}]
 
 
-def test_shard_gets_an_engine_while_the_cell_of_the_balancer_is_down(start_fleet):
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_shard_gets_an_engine_while_the_cell_of_the_balancer_is_down(start_fleet, is_paused):
     fleet = start_fleet(1, 2, 1)
-    fleet.stop(0, ["store", "scheduler"])
+    for spec in fleet.list_specs(0, ["store", "scheduler"]):
+        process = fleet.processes[spec.name]
+        process.pause(1000) if is_paused else process.kill()
     fleet.stop_host("host-0")
     fleet.stop_host("host-2")
     started_at = fleet.simulation.now

@@ -4,7 +4,7 @@ import math
 
 from plas.policy.batching import SLACK_HORIZON_STEPS
 from plas.policy.engines import EngineLoad
-from plas.policy.placement import DEADLINE_LOAD, DEADLINE_SLACK_S, Placement
+from plas.policy.placement import BORROWED_LOAD, DEADLINE_LOAD, DEADLINE_SLACK_S, Placement
 from plas.policy.views import OpenCall
 from plas.protocol.cost_model import PS_PER_S
 from plas.protocol.priority import BACKGROUND, FOREGROUND, Priority, PriorityClass
@@ -48,6 +48,8 @@ class TieredPlacement(Placement):
             )
             if has_slack:
                 step_s += DEADLINE_LOAD * load.deadline_weight * spec.cost_model.step_overhead_s
+            if load.handle.share.is_borrowed and load not in matches:
+                step_s += BORROWED_LOAD * spec.cost_model.step_overhead_s
             prefill_s = spec.cost_model.compute_prefill_ps(stored_tokens, new_tokens) / PS_PER_S
             cost_s = SLACK_HORIZON_STEPS * step_s + DEADLINE_LOAD * load.deadline_weight * prefill_s
             # A prefill or a load delays both this call and the next one, so each counts twice.
