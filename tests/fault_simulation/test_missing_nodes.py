@@ -6,11 +6,11 @@ from unittest.mock import Mock, patch
 
 import pytest
 
-from plas.cli.status import iterate_problems
 from plas.deploy.data_directory import CONFIG_FILE
 from plas.deploy.launcher import encode_config
 from plas.protocol.wire import Ping
 from plas.runtime.config import CellSettings
+from plas.runtime.health import iterate_problems
 from plas.scheduler.server import host_registry
 from plas.scheduler.server.departures import RESTART_TIMEOUT_S, DepartureTracker
 from tests.fault_simulation import test_stale_stores
@@ -28,7 +28,8 @@ def fetch_status(fleet):
 
 
 def list_problems(fleet):
-    return [problem.partition(" should")[0] for problem in iterate_problems(fetch_status(fleet))]
+    problems = iterate_problems(fetch_status(fleet))
+    return [problem.description.partition(" should")[0] for problem in problems]
 
 
 @pytest.mark.parametrize("index", [0, 1])

@@ -214,7 +214,7 @@ def test_failures_are_listed_and_reset_no_total(start_cluster, page):
     )
     expect(page.locator("#cells td:nth-child(2)")).to_have_text(["serving", "no owner answers"])
     expect(get_total(page, "Engines serving")).to_have_text("≥ 2")
-    expect(get_total(page, "Calls completed")).to_have_text("20")
+    expect(get_total(page, "Calls completed")).to_have_text("≥ 20")
     page.get_by_label("Show").select_option("cell 1")
     expect(get_total(page, "Live programs")).to_have_text("unknown")
     expect(get_cells(page, "shards", "no owner answers").last).to_have_text("unknown")

@@ -11,7 +11,7 @@ from plas.gateway.operations import rejections
 from plas.gateway.operations.rejections import RejectionHistory
 from plas.gateway.operations.shard_states import ObservedShard
 from plas.protocol.calls import ShardStats
-from plas.protocol.slots import CellEntry, build_initial_map
+from plas.protocol.slots import CellEntry, Resize, build_initial_map
 from plas.protocol.statistics import MAX_TRACKED_TENANTS, REJECTION_WINDOW_S, TenantRejections
 from plas.scheduler.core import statistics
 from tests.scheduler.test_statistics import read_stats, reject_program
@@ -36,9 +36,9 @@ class Observer:
         stats = msgspec.msgpack.decode(msgspec.msgpack.encode(stats), type=ShardStats)
         return [ObservedShard(0, 0, "serving", stats)]
 
-    def poll_shard(self, slot_map=SLOT_MAP):
+    def poll_shard(self):
         self.shards = self.fetch_shards()
-        self.history.add_reports(slot_map, self.shards, self.harness.now)
+        self.history.add_reports(self.shards, self.harness.now)
         return self.history.sum_by_tenant(None, self.harness.now)
 
     def has_gaps(self):
@@ -66,6 +66,7 @@ def test_a_retry_after_a_takeover_is_not_another_program(harness):
         harness.restart()
     assert observer.has_gaps()
     harness.now += 1801
+    observer.poll_shard()
     assert not observer.has_gaps()
 
 
@@ -76,14 +77,16 @@ def test_a_late_reply_does_not_replace_a_newer_one(harness):
     harness.now += 1
     reject_program(harness, "t")
     expected = observer.poll_shard()
-    observer.history.add_reports(SLOT_MAP, late_shards, harness.now)
+    observer.history.add_reports(late_shards, harness.now)
     assert observer.history.sum_by_tenant({0}, harness.now) == expected
 
 
 def test_a_resize_marks_the_window_because_a_removed_shard_cannot_report(harness):
-    observer = Observer(harness)
+    resize = Resize(1, SLOT_MAP.assignment, SLOT_MAP.cells)
+    harness.shard.statistics.observe_slot_map(replace(SLOT_MAP, resize=resize), harness.now)
     for has_gaps in (True, False):
-        observer.poll_shard(replace(SLOT_MAP, resized_slot_count=1))
+        observer = Observer(harness)
+        observer.poll_shard()
         assert observer.has_gaps() == has_gaps
         harness.now += 1801
 
@@ -93,7 +96,7 @@ def test_an_unreachable_shard_marks_the_window(harness):
     observer.poll_shard()
     assert not observer.has_gaps()
     observer.shards = [ObservedShard(0, 0, "unreachable", None)]
-    observer.history.add_reports(SLOT_MAP, observer.shards, harness.now)
+    observer.history.add_reports(observer.shards, harness.now)
     assert observer.has_gaps()
 
 
@@ -118,7 +121,7 @@ def test_programs_beyond_a_memory_limit_mark_the_window(harness, monkeypatch, is
     if is_gateway_full:
         monkeypatch.setattr(rejections, "MAX_PROGRAMS", 2)
     else:
-        harness.shard.statistics.rejection_log = statistics.RejectionLog(harness.now, 2)
+        harness.shard.statistics.rejection_log = statistics.RejectionLog(2)
     observer = Observer(harness)
     for tenant in "abc":
         reject_program(harness, tenant)

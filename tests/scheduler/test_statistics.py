@@ -23,8 +23,9 @@ def run_call(harness, call_id):
 
 def reject_program(harness, tenant):
     program = Program(build_program_key(tenant, "p"), tenant, "p", harness.now, harness.now)
+    pool = harness.shard.pools.first
     harness.shard.statistics.record_rejection(
-        program, harness.shard.pools.first.statistics, "backlog", harness.now
+        program, pool.statistics, pool.model, "backlog", harness.now
     )
 
 

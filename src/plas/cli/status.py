@@ -10,20 +10,18 @@ import json
 import math
 import sys
 import time
-from collections import Counter
-from collections.abc import Iterator
 from typing import Any
 
 import httpx
 
 from plas.cli.gateway_options import add_gateway_arguments, connect_to_gateway
 from plas.deploy.status_client import fetch_cluster_status
+from plas.runtime.health import MAX_LISTED_HOSTS, iterate_problems, list_served_models
 
 POLL_INTERVAL_S = 0.2
 STORE_STATUS_TIMEOUT_S = 5.0
 DEPARTURE_TIMEOUT_S = 45.0
 """Above the time after which a scheduler counts a node that has ended as removed."""
-MAX_LISTED_HOSTS = 10
 SHARD_COLUMNS = {
     "cell": "cell",
     "shard": "shard",
@@ -51,7 +49,8 @@ def run(arguments: argparse.Namespace) -> int:
         if arguments.url and status.get("departed_nodes") and not has_other_problem:
             stopping_nodes = wait_for_restarts(client, url, status["departed_nodes"])
             status = fetch_current_status(client, url)
-    descriptions = [*iterate_problems(status), *(f"{node} is stopping" for node in stopping_nodes)]
+    descriptions = [problem.description for problem in iterate_problems(status)]
+    descriptions += (f"{node} is stopping" for node in stopping_nodes)
     problems = [f"Problem   {description}" for description in descriptions]
     if arguments.json:
         print(json.dumps(status, indent=2))
@@ -92,40 +91,6 @@ def fetch_current_status(client: httpx.Client, url: str) -> dict[str, Any]:
         time.sleep(POLL_INTERVAL_S)
 
 
-def iterate_problems(status: dict[str, Any]) -> Iterator[str]:
-    if count := status["unavailable_shard_count"]:
-        yield f"{count} of the shards cannot serve"
-    for model in _list_served_models(status):
-        if status["engine_count"] and not model["engine_count"]:
-            yield f"no engine serves the model {model['name']!r}; add one, or retire the model"
-    if count := status.get("missing_engine_count"):
-        hosts = Counter(status["missing_engines"]).most_common(MAX_LISTED_HOSTS)
-        urls_by_host = status["missing_servers"]
-        details = ", ".join(
-            f"{' '.join(urls_by_host.get(name, ())) or host_count} on {name}"
-            for name, host_count in hosts
-        )
-        yield f"{count} of the engines should serve, and do not{details and f': {details}'}"
-    for cell, counts in status.get("missing_nodes", {}).items():
-        for role, count in counts.items():
-            yield (
-                f"{count} of the {role}s of cell {cell} should run, and do not; start them, or "
-                f"remove them from `{role}s` and reload the schedulers"
-            )
-    for store in status.get("replicated_stores", ()):
-        if (count := store["unready_member_count"]) is None:
-            yield f"the state of the store of cell {store['cell']} is unknown"
-        elif count:
-            yield (
-                f"{count} of the store members of cell {store['cell']} cannot take part in a "
-                "failover; stop no other member"
-            )
-
-
-def _list_served_models(status: dict[str, Any]) -> list[dict[str, Any]]:
-    return [model for model in status["models"] if not model["is_retired"]]
-
-
 def format_status(url: str, status: dict[str, Any]) -> str:
     bound_s = status["worst_case_bound_s"]
     summary = (
@@ -138,12 +103,14 @@ def format_status(url: str, status: dict[str, Any]) -> str:
         "Programs  {live_program_count:,} live\n"
         "Calls     {running_call_count:,} on engines, {waiting_call_count:,} waiting"
     ).format(url=url, bound=f"{math.ceil(bound_s):,} s" if bound_s else "none", **status)
-    if len(models := _list_served_models(status)) > 1:
+    if len(models := list_served_models(status)) > 1:
         line_format = (
             "\nModel     {name}: {engine_count:,} engines, {running_call_count:,} calls on "
             "engines, {waiting_call_count:,} waiting"
         )
         summary += "".join(map(line_format.format_map, models))
+    if count := status.get("unreachable_shard_count"):
+        summary += f"\nPartial   these counts lack {count} of the shards, which did not answer"
     if not status["shards"]:
         return summary
     rows = [list(SHARD_COLUMNS.values())] + [

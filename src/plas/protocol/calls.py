@@ -297,8 +297,10 @@ class Timing(msgspec.Struct, array_like=True, gc=False):
     was_promoted: bool = False
     engine: str = ""
     elapsed_s: float = 0.0
-    """From admission to the result. What the other fields leave of it was spent in lost attempts,
-    failovers and commits."""
+    """From admission to the result. What the other fields leave of it was spent in earlier
+    attempts and commits."""
+    earlier_queue_s: float = 0.0
+    """The time for which earlier attempts waited at their engines."""
 
 
 class Call(msgspec.Struct, array_like=True, gc=False):
@@ -402,6 +404,8 @@ class ProgramState(Reply):
     rejection_count: int = 0
     rejected_s: float = 0.0
     """From the program's first rejection to its admission."""
+    has_partial_history: bool = False
+    """Whether those two can lack rejections, or the calls' times an outage."""
 
 
 class PromptPart(msgspec.Struct, array_like=True, gc=False):

@@ -13,6 +13,7 @@ import msgspec
 
 from plas.protocol.base import Message
 from plas.protocol.slots import ShardAddress
+from plas.protocol.statistics import ProgramRejections
 
 
 class Move(msgspec.Struct, array_like=True, frozen=True):
@@ -80,6 +81,8 @@ class ProgramPage(Message):
     """The program was inferred and live, so an alias must find it in the target too."""
     miss_age_s: float = math.inf
     """At most the time since a change has missed the program in the source. See `LateChanges`."""
+    rejections: ProgramRejections | None = None
+    """Those of an absent program."""
 
 
 class ProgramKeys(Message):
@@ -112,7 +115,10 @@ class PurgeProgram(MoveRequest):
 
 
 class ListPrograms(Message):
-    """List the programs that a shard must hand over: the live ones if `after_key` is None."""
+    """List the programs that a shard must hand over.
+
+    If `after_key` is None, list the live ones and those that were rejected last.
+    """
 
     request_id: int
     shard: int

@@ -96,6 +96,7 @@ class EngineStats(msgspec.Struct, array_like=True, gc=False):
     status: EngineStatus | None
     state: Literal["serving", "draining", "unresponsive", "wrong_model"] = "serving"
     attempt_count: int = 0
+    """Those of all shards that share the engine."""
 
 
 class HostStats(msgspec.Struct, array_like=True, gc=False):
@@ -161,7 +162,19 @@ class RejectionReport(msgspec.Struct, gc=False):
     intervals: list[tuple[float, dict[str, TenantRejections]]]
     """The start of each interval that has changed, and all of its rejected requests by tenant."""
     missing_before_unix_s: float
-    """Earlier rejections can be missing, because another owner made them or they were too many."""
+    """Earlier rejections can be missing, because they were too many."""
+
+
+class ProgramRejections(msgspec.Struct, array_like=True, gc=False):
+    """The rejections of a program that is not admitted yet. Times are model seconds."""
+
+    first_rejected_at: float
+    is_partial: bool
+    """Whether another owner or shard can have rejected the program before."""
+    rejection_count: int = 0
+    reason: str = ""
+    model: str = ""
+    """Like `reason`, that of the latest rejection."""
 
 
 class ProgramSummary(msgspec.Struct, gc=False):
@@ -180,8 +193,11 @@ class ShardLoad(msgspec.Struct, gc=False):
     capacity: float = 0.0
     """Seconds of service per wall second that the serving engines can give."""
     utilization: float = 0.0
-    """The service of the last `LOAD_WINDOW_S` over the mean capacity in that time."""
+    """The service of the last `LOAD_WINDOW_S` over the mean capacity in that time. It exceeds 1
+    if the shard uses more than its fraction of a shared engine."""
     desired_engine_count: float = 0.0
+    history_s: float = math.inf
+    """Wall seconds since the last takeover or resize. A longer window lacks data."""
     rejection_counts: dict[str, int] = {}
     """Rejected requests by reason since the last takeover, retries included."""
     rejected_program_count: int = 0

@@ -20,15 +20,16 @@ from plas.gateway.operations.redundancy import (
     merge_missing_servers,
 )
 from plas.gateway.operations.shard_states import (
-    UNAVAILABLE_STATES,
     ObservedShard,
     ObservedState,
+    count_serving_engines,
     list_answers,
     observe_shards,
 )
 from plas.protocol.calls import GetStats, ShardStats
 from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.slots import CellEntry, SlotMap
+from plas.runtime.health import UNAVAILABLE_STATES
 
 MAX_PROMPT_TOKENS = 2**31 - 1
 
@@ -90,6 +91,8 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     """Empty until the configuration or the first engine has named a model."""
     unavailable_shard_count: int
     """Shards that did not answer, have no engine that can serve, or cannot commit."""
+    unreachable_shard_count: int
+    """Those that did not answer. Unless this is 0, the other counts are lower bounds."""
     engine_count: int
     """Engines that can serve now."""
     missing_engine_count: int
@@ -129,7 +132,7 @@ def build_model_status(model: ModelEntry, answers: list[ShardStats]) -> ModelSta
     pools = [pool for stats in answers for pool in stats.list_pools() if pool.model == model.name]
     return ModelStatus(
         **asdict(model),
-        engine_count=sum(pool.engine_count for pool in pools),
+        engine_count=count_serving_engines(pools),
         running_call_count=sum(pool.running_call_count for pool in pools),
         waiting_call_count=sum(pool.waiting_call_count for pool in pools),
     )
@@ -171,7 +174,8 @@ def build_cluster_status(
         fleet_tag=gateway.fleet_tag,
         models=[build_model_status(m, answers) for m in slot_map.model_table.models if m.name],
         unavailable_shard_count=sum(shard.state in UNAVAILABLE_STATES for shard in shards),
-        engine_count=sum(shard.engine_count for shard in shards),
+        unreachable_shard_count=sum(shard.state == "unreachable" for shard in shards),
+        engine_count=count_serving_engines(answers),
         missing_engine_count=missing_engines.total(),
         replicated_stores=list_store_redundancy(stats_by_shard),
         live_program_count=sum(shard.live_program_count for shard in shards),

@@ -5,12 +5,12 @@ from collections.abc import Iterator
 
 from plas.gateway.operations.redundancy import count_unresponsive_engines, merge_missing_engines
 from plas.gateway.operations.shard_states import (
-    STATE_DESCRIPTIONS,
     ObservedShard,
     ObservedState,
     list_answers,
 )
 from plas.protocol.calls import ShardStats
+from plas.runtime.health import STATE_DESCRIPTIONS
 
 Change = tuple[str, bool]
 """A message, and whether it reports a failure."""

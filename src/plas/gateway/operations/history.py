@@ -27,6 +27,7 @@ from plas.gateway.operations.scopes import (
 from plas.gateway.operations.shard_states import (
     ObservedShard,
     group_by_cell,
+    lacks_history,
     observe_shards,
     summarize_shards,
 )
@@ -46,7 +47,10 @@ class Sample(msgspec.Struct, gc=False, kw_only=True):
 
     time_unix_s: float
     is_partial: bool
-    """Whether a shard did not answer."""
+    """Whether a shard did not answer, so that all values can lack a part."""
+    has_partial_increases: bool
+    """Whether the rates and the increases can lack a part."""
+    has_partial_utilization: bool
     utilization: float | None
     engine_count: int | None
     desired_engine_count: int | None
@@ -91,6 +95,9 @@ def build_sample(
     return Sample(
         time_unix_s=round(now, 1),
         is_partial=summary.unreachable_shard_count > 0,
+        has_partial_increases=len(increases) < len(shards)
+        or lacks_history(shards, max((item.elapsed_s or 0.0 for item in increases), default=0.0)),
+        has_partial_utilization=summary.has_partial_utilization,
         utilization=summary.utilization and round(summary.utilization, 3),
         engine_count=summary.engine_count,
         desired_engine_count=summary.desired_engine_count,
@@ -156,7 +163,7 @@ class FleetHistory:
         for scope in list_scopes(slot_map):
             if scope.kind != "cell":
                 scope_shards = select_shards(slot_map, shards, scope)
-                self._rejections[scope].add_reports(slot_map, scope_shards, now)
+                self._rejections[scope].add_reports(scope_shards, now)
         return stats_by_shard
 
     def get_rejections(self, scope: Scope) -> RejectionHistory:

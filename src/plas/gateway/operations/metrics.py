@@ -23,7 +23,6 @@ from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange
 from plas.gateway.operations.collection import StatsByShard, collect_stats, parse_cell
 from plas.gateway.operations.shard_states import (
-    UNAVAILABLE_STATES,
     ObservedShard,
     ObservedState,
     compute_utilization,
@@ -36,6 +35,7 @@ from plas.gateway.operations.shard_states import (
 from plas.policy.interface import RejectionReason
 from plas.protocol.calls import Counters, GetStats, ShardStats
 from plas.protocol.statistics import CALL_COUNT_LABELS, LOAD_WINDOW_S, Histogram
+from plas.runtime.health import UNAVAILABLE_STATES
 
 CONTENT_TYPE = b"text/plain; version=0.0.4; charset=utf-8"
 SHARD_LABELS = ("cell", "shard")

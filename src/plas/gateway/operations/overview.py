@@ -17,8 +17,8 @@ from plas.gateway.operations.scopes import (
     select_shards,
 )
 from plas.gateway.operations.shard_states import (
-    STATE_DESCRIPTIONS,
     ObservedShard,
+    lacks_history,
     list_answers,
     observe_shards,
     summarize_shards,
@@ -33,6 +33,7 @@ from plas.protocol.calls import GetStats, ShardUsage
 from plas.protocol.slots import ShardAddress, SlotMap
 from plas.protocol.statistics import REJECTION_WINDOW_S, SLOWDOWN_WINDOW_S, TENANT_WINDOW_S
 from plas.protocol.usage import sum_usage
+from plas.runtime.health import STATE_DESCRIPTIONS, iterate_problems
 
 MAX_RECENT_PROGRAMS = 12
 WINDOWS_S = {
@@ -92,25 +93,34 @@ class OverviewBuilder:
         rejections = history.get_rejections(scope).sum_by_tenant(
             cells if scope.kind == "cell" else None, now
         )
+        cluster = build_cluster_status(gateway, stats_by_shard, "", is_operator=True)
         return {
             "time_unix_s": now,
             "started_unix_s": history.started_at,
             "state_descriptions": STATE_DESCRIPTIONS,
             "windows_s": WINDOWS_S,
-            "cluster": build_cluster_status(gateway, stats_by_shard, "", is_operator=True),
+            "cluster": cluster,
+            "problems": list(iterate_problems(msgspec.to_builtins(cluster))),
             "resize_step": describe_resize(slot_map),
+            "unresponsive_engine_count": summarize_shards(fleet_shards).unresponsive_engine_count,
             "models": summarize_scopes(slot_map, fleet_shards, "model"),
             "cells": summarize_scopes(slot_map, fleet_shards, "cell"),
             "events": list(history.events),
             # The other values cover only the scope.
             "scope_cells": sorted(cells),
+            "scope_model": get_scope_model(slot_map, scope),
             "summary": summarize_shards(shards),
             "call_count": self._count_calls(scope, usage),
             "samples": list(history.samples.get(scope, ())),
             "slowdowns": summarize_slowdowns(activities),
             "unadmitted_program_count": sum(item.unadmitted_program_count for item in activities),
             "tenants": summarize_tenants(activities, rejections, gateway.config.tenants),
-            "has_gaps": history.get_rejections(scope).has_gaps(shards, now),
+            "is_partial": {
+                "call_count": None in usage.values(),
+                "tenants": lacks_history(shards, TENANT_WINDOW_S),
+                "slowdowns": lacks_history(shards, SLOWDOWN_WINDOW_S),
+                "rejections": history.get_rejections(scope).has_gaps(shards, now),
+            },
             "engines": summarize_engines(shards, history.observers),
             "programs": programs[:MAX_RECENT_PROGRAMS],
         }

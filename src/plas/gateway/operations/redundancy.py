@@ -26,7 +26,7 @@ def merge_missing_engines(answers: Iterable[ShardStats]) -> Counter[str]:
 
 
 def count_unresponsive_engines(answers: list[ShardStats]) -> Counter[str]:
-    """Return, by host, the engines of one cell that do not respond and are not missing yet."""
+    """Return, by host, the engines that do not respond and are not missing yet."""
     counts, missing_counts = Counter[str](), merge_missing_engines(answers)
     for host in (host for stats in answers for host in stats.load.hosts):
         if host.unresponsive_engine_count and host.name not in missing_counts:

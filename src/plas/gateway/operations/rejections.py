@@ -8,8 +8,8 @@ from collections import Counter, OrderedDict
 from collections.abc import Container
 from typing import NamedTuple
 
-from plas.gateway.operations.shard_states import ObservedShard
-from plas.protocol.slots import CellEntry, ShardAddress, SlotMap
+from plas.gateway.operations.shard_states import ObservedShard, lacks_history
+from plas.protocol.slots import ShardAddress
 from plas.protocol.statistics import (
     REJECTION_WINDOW_S,
     FirstRejection,
@@ -38,17 +38,12 @@ class RejectionHistory:
         self._intervals: dict[_IntervalKey, dict[str, TenantRejections]] = {}
         self._missing_before: dict[int, float] = {}
         """By cell, the time before which rejections can be missing."""
-        self._cells: dict[int, CellEntry] = {}
-        self._resized_at = 0.0
 
     def get_cursor(self, address: ShardAddress) -> RejectionCursor:
         return self._cursors.get(address, RejectionCursor())
 
-    def add_reports(self, slot_map: SlotMap, shards: list[ObservedShard], now: float) -> None:
+    def add_reports(self, shards: list[ObservedShard], now: float) -> None:
         """Reports can overlap, and arrive in any order."""
-        # A removed shard's last rejections are lost. A new gateway cannot tell when that was.
-        if slot_map.resized_slot_count and slot_map.cells != self._cells:
-            self._cells, self._resized_at = slot_map.cells, now
         for cell, index, _, stats in shards:
             if stats is None or (report := stats.load.rejections) is None:
                 continue
@@ -85,9 +80,8 @@ class RejectionHistory:
     def has_gaps(self, shards: list[ObservedShard], now: float) -> bool:
         """Return whether a part of the window can be unreported for one of `shards`."""
         start = now - REJECTION_WINDOW_S
-        return self._resized_at > start or any(
-            shard.state == "unreachable" or self._missing_before.get(shard.cell, 0.0) > start
-            for shard in shards
+        return lacks_history(shards, REJECTION_WINDOW_S) or any(
+            self._missing_before.get(shard.cell, 0.0) > start for shard in shards
         )
 
     def _record_gap(self, cell: int, ended_at: float) -> None:

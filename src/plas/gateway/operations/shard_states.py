@@ -11,20 +11,10 @@ from plas.gateway.operations.collection import StatsByShard
 from plas.gateway.operations.redundancy import count_unresponsive_engines, merge_missing_engines
 from plas.protocol.calls import ShardStats
 from plas.protocol.slots import SlotMap
-from plas.protocol.statistics import ShardState
+from plas.protocol.statistics import LOAD_WINDOW_S, ShardState
+from plas.runtime.health import STATE_DESCRIPTIONS, UNAVAILABLE_STATES
 
 ObservedState = Literal[ShardState, "resizing", "unreachable"]
-
-STATE_DESCRIPTIONS: dict[ObservedState, str] = {
-    "serving": "serving",
-    "resizing": "joining or leaving",
-    "overloaded": "overloaded",
-    "no_engines": "no engine can serve",
-    "store_unavailable": "store unavailable",
-    "unreachable": "no owner answers",
-}
-"""From the best state to the worst."""
-UNAVAILABLE_STATES: tuple[ObservedState, ...] = ("no_engines", "store_unavailable", "unreachable")
 
 
 class ObservedShard(NamedTuple):
@@ -50,6 +40,7 @@ class Summary(msgspec.Struct, kw_only=True):
     desired_engine_count: int | None
     """None while any shard is unreachable: a partial sum would make an autoscaler scale in."""
     utilization: float | None
+    has_partial_utilization: bool
     live_program_count: int | None
     running_call_count: int | None
     waiting_call_count: int | None
@@ -93,10 +84,35 @@ def group_by_cell(shards: Iterable[ObservedShard]) -> dict[int, list[ObservedSha
     return cells
 
 
+def lacks_history(shards: Iterable[ObservedShard], window_s: float) -> bool:
+    """Return whether the statistics of the last `window_s` wall seconds can be incomplete.
+
+    They are in the memory of each shard's owner, so a takeover or a resize interrupts them.
+    """
+    return any(
+        stats.load.history_s < window_s if stats else state == "unreachable"
+        for _, _, state, stats in shards
+    )
+
+
+def count_serving_engines(answers: Iterable[ShardStats]) -> int:
+    """Two shards can report an engine at the moment at which its primary shard changes."""
+    return len(
+        {
+            (host.incarnation, name)
+            for stats in answers
+            for host in stats.load.hosts
+            for name in host.engine_names
+            if stats.engine_count
+        }
+    )
+
+
 def compute_utilization(answers: list[ShardStats]) -> float | None:
+    """The result is at most 1, because a report can include work from before the window."""
     capacity = sum(stats.load.capacity for stats in answers)
     used_capacity = sum(stats.load.capacity * stats.load.utilization for stats in answers)
-    return used_capacity / capacity if capacity else None
+    return min(1.0, used_capacity / capacity) if capacity else None
 
 
 def _count_desired_engines(cell_answers: list[ShardStats]) -> int:
@@ -120,13 +136,14 @@ def summarize_shards(shards: list[ObservedShard]) -> Summary:
         state=max(states, key=list(STATE_DESCRIPTIONS).index, default="unreachable"),
         overload_reason=max(reasons, key=reasons.__getitem__, default=None),
         shard_count=len(shards) - states["resizing"],
-        unavailable_shard_count=sum(states[state] for state in UNAVAILABLE_STATES),
+        unavailable_shard_count=sum(shard.state in UNAVAILABLE_STATES for shard in shards),
         unreachable_shard_count=states["unreachable"],
-        engine_count=sum_known(stats.engine_count for stats in answers),
-        missing_engine_count=sum_known(merge_missing_engines(cell).total() for cell in cells),
-        unresponsive_engine_count=sum(count_unresponsive_engines(cell).total() for cell in cells),
+        engine_count=sum_known([count_serving_engines(answers)]),
+        missing_engine_count=sum_known(merge_missing_engines(answers).values()),
+        unresponsive_engine_count=count_unresponsive_engines(answers).total(),
         desired_engine_count=None if states["unreachable"] else desired_count,
         utilization=compute_utilization(answers),
+        has_partial_utilization=lacks_history(shards, LOAD_WINDOW_S),
         live_program_count=sum_known(stats.live_program_count for stats in answers),
         running_call_count=sum_known(stats.running_call_count for stats in answers),
         waiting_call_count=sum_known(stats.waiting_call_count for stats in answers),

@@ -29,14 +29,14 @@ CALL_PHASES = ("dependencies", "shard_queue", "recovery", "engine_queue", "runni
 def split_phases(timing: Timing) -> dict[str, float]:
     """Return the duration of each of `CALL_PHASES`.
 
-    `recovery` is the remainder of the elapsed time: earlier attempts, failovers and commits.
+    `recovery` is the remainder of the elapsed time: the work of earlier attempts, and commits.
     """
-    measured_s = timing.dependency_wait_s + timing.shard_queue_s + timing.engine_s
+    waited_s = timing.dependency_wait_s + timing.shard_queue_s + timing.earlier_queue_s
     durations_s = (
         timing.dependency_wait_s,
         timing.shard_queue_s,
-        max(0.0, timing.elapsed_s - measured_s),
-        timing.engine_queue_s,
+        max(0.0, timing.elapsed_s - waited_s - timing.engine_s),
+        timing.earlier_queue_s + timing.engine_queue_s,
         max(0.0, timing.engine_s - timing.engine_queue_s),
     )
     return dict(zip(CALL_PHASES, durations_s, strict=True))
@@ -126,13 +126,14 @@ async def build_timeline(gateway: Gateway, tenant: str | None, program_id: str) 
     programs = await _find_programs(gateway, tenants, program_id)
     tenant, *other_tenants = sorted(programs)
     state = programs[tenant]
-    calls = {call.call_id: call for call in state.open_calls}
+    # The calls of a migrated program can have the same ID in two models.
+    calls = {(call.model, call.call_id): call for call in state.open_calls}
     final_count = state.call_count - len(state.open_calls)
     sequence = max(0, final_count - MAX_TIMELINE_CALLS)
     while sequence < final_count:
         request = GetResults(0, 0, tenant, program_id, sequence, final_count - sequence)
         page: Results = await _fetch_reply(gateway, request)
-        calls |= {call.call_id: call for call in page.calls}
+        calls |= {(call.model, call.call_id): call for call in page.calls}
         sequence = page.calls[-1].sequence if page.calls else final_count
     ordered_calls = sorted(calls.values(), key=lambda call: call.timing.admitted_s)
     timings = [call.timing for call in ordered_calls]
@@ -144,6 +145,7 @@ async def build_timeline(gateway: Gateway, tenant: str | None, program_id: str) 
         "call_count": state.call_count,
         "service_us": state.service_us,
         "rejection_count": state.rejection_count,
+        "is_partial": state.has_partial_history,
         "phases_s": {
             "rejected": state.rejected_s,
             "earlier_calls": timings[0].admitted_s if len(calls) < state.call_count else 0.0,

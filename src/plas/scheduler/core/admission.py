@@ -168,7 +168,7 @@ class Admission:
         else:
             statistics.record_admission(program, pool.statistics, now)
             return
-        statistics.record_rejection(program, pool.statistics, reason, now)
+        statistics.record_rejection(program, pool.statistics, pool.model, reason, now)
         cause = REJECTION_CAUSES.get(reason, "the fleet is overloaded")
         if len(self._pools.list_served()) > 1:
             cause += f" in the model {pool.model!r}"

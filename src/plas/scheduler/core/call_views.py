@@ -1,7 +1,8 @@
 """Builds a call as clients see it, with an account of where it has spent its time."""
 
 from plas.protocol.calls import Call, Timing
-from plas.protocol.engines import Finished
+from plas.protocol.engines import SERVER_QUEUE_CAUSE, Finished
+from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
 from plas.scheduler.core.state import CallPhase, OpenCall
 from plas.scheduler.log.records import get_client_id
 
@@ -9,13 +10,10 @@ from plas.scheduler.log.records import get_client_id
 def describe_open_call(call: OpenCall, now: float) -> Call:
     """Return the state of `call`, with its current phase counted until `now`."""
     record, attempt, timing = call.record, call.attempt, _build_timing(call, now)
-    if call.phase is CallPhase.BLOCKED:
-        timing.dependency_wait_s = timing.elapsed_s
-    elif attempt is not None:
-        timing.engine_s = now - attempt.started_at
+    if call.phase is CallPhase.BOUND:
+        timing.engine_s = call.measure_phase_s(now)
+    if attempt is not None:
         timing.engine = attempt.engine.spec.name if attempt.engine else attempt.record.host
-    elif call.queued_at is not None:
-        timing.shard_queue_s += now - call.queued_at
     # Output follows the whole prefill, so the rest of the prompt came from the cache.
     has_prefill = record.output_tokens and record.prefill_tokens
     skipped_tokens = max(0, call.prompt_tokens - record.prefill_tokens) if has_prefill else 0
@@ -63,12 +61,20 @@ def describe_completed_call(call: OpenCall, report: Finished, now: float) -> Cal
     )
 
 
+def get_engine_wait_s(report: Finished) -> float:
+    """Return the time for which an attempt that has not completed has waited at its engine."""
+    if report.finish_reason in (WAIT_TIMEOUT_CAUSE, SERVER_QUEUE_CAUSE):
+        # `queue_s` can lack the wait that has ended the attempt.
+        return max(report.queue_s, min(report.max_wait_s, report.engine_s))
+    return report.queue_s
+
+
 def _build_timing(call: OpenCall, now: float) -> Timing:
-    # After a takeover, `admitted_at` is from another machine's clock, which can be ahead.
-    admitted_at = min(call.record.admitted_at, call.runnable_at)
+    times = call.sum_phase_times(now)
     return Timing(
-        admitted_s=max(0.0, admitted_at - call.program.admitted_at),
-        dependency_wait_s=call.runnable_at - admitted_at,
-        shard_queue_s=call.shard_queue_s,
-        elapsed_s=now - admitted_at,
+        admitted_s=max(0.0, call.record.admitted_at - call.program.admitted_at),
+        dependency_wait_s=times.dependency_wait_s,
+        shard_queue_s=times.shard_queue_s,
+        elapsed_s=times.total_s,
+        earlier_queue_s=times.earlier_queue_s,
     )

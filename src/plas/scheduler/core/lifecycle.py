@@ -14,7 +14,11 @@ from plas.protocol.settings import Limits
 from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.call_recorder import CallRecorder
-from plas.scheduler.core.call_views import describe_completed_call, describe_open_call
+from plas.scheduler.core.call_views import (
+    describe_completed_call,
+    describe_open_call,
+    get_engine_wait_s,
+)
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import (
     decode_summary,
@@ -158,6 +162,8 @@ class Lifecycle:
         _close_attempt(pool, attempt, charge_us, report, now)
         if call is not None:
             pool.runnable_calls.isolated_calls.pop(call, None)
+            if report is None or report.outcome != "completed":
+                call.end_phase(now, get_engine_wait_s(report) if report else 0.0)
             if report is not None and report.variant:
                 call.record.variant = report.variant
                 pool.engines.variants.add_name(report.variant, now)
@@ -312,6 +318,7 @@ class Lifecycle:
             _inherit_failure(dependent, record.call_id, status)
             dependent.blocker_count -= 1
             if not dependent.blocker_count:
+                dependent.end_phase(now)
                 dependent.runnable_at = dependent.wait_started_at = now
                 limits = self._pools[dependent.member.model].tenant_limits
                 limits.count_runnable_calls(dependent.member, 1)

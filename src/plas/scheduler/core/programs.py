@@ -77,6 +77,7 @@ def restore_program(
         ),
         rejection_count=record.rejection_count,
         rejected_s=record.rejected_s,
+        has_partial_history=record.has_partial_history,
         retains_prompts=record.retains_prompts,
         dropped_prompt_count=record.dropped_prompt_count,
         is_inferred=record.is_inferred,

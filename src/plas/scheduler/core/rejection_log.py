@@ -20,8 +20,7 @@ MAX_REJECTED_PROGRAMS = 50_000
 
 
 class RejectionLog:
-    def __init__(self, now: float, max_program_count: int) -> None:
-        self._started_at = now
+    def __init__(self, max_program_count: int) -> None:
         self._first_rejections: deque[FirstRejection] = deque(maxlen=max_program_count)
         self._intervals: deque[tuple[float, dict[str, TenantRejections]]] = deque(
             maxlen=REJECTION_WINDOW_S // INTERVAL_S + 1
@@ -46,9 +45,7 @@ class RejectionLog:
         start = max(now - REJECTION_WINDOW_S, cursor.unix_s if cursor.epoch == epoch else 0.0)
         log = self._first_rejections
         recent = list(takewhile(lambda rejection: rejection.unix_s >= start, reversed(log)))[::-1]
-        missing_before = self._started_at if epoch > 1 else 0.0
-        if len(recent) == log.maxlen:
-            missing_before = recent[0].unix_s
+        missing_before = recent[0].unix_s if len(recent) == log.maxlen else 0.0
         return RejectionReport(now, recent, self._list_intervals(start), missing_before)
 
     def _list_intervals(self, start: float) -> list[tuple[float, dict[str, TenantRejections]]]:

@@ -249,6 +249,7 @@ class RequestHandler:
             [describe_open_call(call, now) for call in program.open_calls.values()],
             rejection_count=program.rejection_count,
             rejected_s=program.rejected_s,
+            has_partial_history=program.has_partial_history,
         )
         self._commits.add_reply(peer, state)
 

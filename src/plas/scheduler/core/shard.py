@@ -101,7 +101,7 @@ class Shard:
         self.epoch = acquisition.epoch if acquisition else 1
         self.commit_number = acquisition.commit_number if acquisition else 0
         self.limits = copy(limits)
-        self.statistics = Statistics(time_scale, now)
+        self.statistics = Statistics(time_scale, self.epoch > 1, now)
         self._time_scale = time_scale
         self._ticked_at = now
         self._guard = guard
@@ -272,9 +272,12 @@ class Shard:
             self._late_changes,
             self.log_purge,
             self._log.exported_retries,
+            self.statistics,
         )
         take_over_program = self._takeover.take_over_program
-        self._importer = Importer(guard, self._commits, self.programs, take_over_program)
+        self._importer = Importer(
+            guard, self._commits, self.programs, self.pools, self.statistics, take_over_program
+        )
 
     def _take_over_programs(self, replay: Replay, now: float) -> None:
         for key, snapshot in replay.snapshots.items():
@@ -337,8 +340,9 @@ class Shard:
 
     def handle_resize_request(self, peer: int, request: ResizeRequest, now: float) -> None:
         assert self._guard is not None and self._stale is not None
+        self.statistics.observe_slot_map(self._guard.slot_maps.current, now)
         if isinstance(request, ListPrograms):
-            self._exporter.list_programs(peer, request)
+            self._exporter.list_programs(peer, request, now)
         elif isinstance(request, PurgeTenantText):
             self._late_changes.record_miss(request.tenant, now)
             self.log_purge.handle_request(peer, request)
@@ -350,7 +354,7 @@ class Shard:
             self._exporter.export_program(peer, request, now)
         elif isinstance(request, ImportProgram):
             self._late_changes.record_miss(request.move.key, now, request.page.miss_age_s)
-            self._importer.import_program(peer, request)
+            self._importer.import_program(peer, request, now)
         else:
             self._exporter.purge_program(peer, request)
 
@@ -392,6 +396,8 @@ class Shard:
         for attempt in self.volatile_prompts.list_blocked_attempts():
             self.pools.by_model[attempt.member.model].attempts.abort_attempt(attempt)
         self.statistics.recorder.tick(now)
+        if self._guard is not None:
+            self.statistics.observe_slot_map(self._guard.slot_maps.current, now)
         if self._stale is not None:
             self._demand_transfer.apply_slot_map()
             self._stale.unload_programs(now)

@@ -6,7 +6,13 @@ import msgspec
 
 from plas.protocol.calls import PromptKey, Wait
 from plas.protocol.engines import WHOLE_ENGINE, EngineShare, EngineSpec, EngineStatus
-from plas.scheduler.log.records import AbandonmentRecord, AttemptRecord, CallRecord, CallUpdate
+from plas.scheduler.log.records import (
+    AbandonmentRecord,
+    AttemptRecord,
+    CallRecord,
+    CallUpdate,
+    PhaseTimes,
+)
 
 ANY_ALIAS = ""
 """As a key of `Program.alias_models`, stands for every alias that is not a key."""
@@ -132,6 +138,8 @@ class Program(msgspec.Struct, gc=False, eq=False):
     rejection_count: int = 0
     rejected_s: float = 0.0
     """From its first rejection to its admission."""
+    has_partial_history: bool = False
+    """That of `ProgramState`."""
     pending_bytes: int = 0
     """The size of the parameters of its open calls."""
     retains_prompts: bool = False
@@ -178,9 +186,6 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     runnable_at: float = 0.0
     wait_started_at: float = 0.0
     """When the call became runnable or was last known to make progress."""
-    queued_at: float | None = None
-    """Since when the call has been runnable without an attempt."""
-    shard_queue_s: float = 0.0
     blocker_count: int = 0
     """Dependencies that are not final."""
     dependents: list["OpenCall"] | None = None
@@ -215,10 +220,25 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     cached_tokens: int = 0
     """That of its latest `Progress`."""
 
-    def record_dequeue(self, now: float) -> None:
-        assert self.queued_at is not None
-        self.shard_queue_s += now - self.queued_at
-        self.queued_at = None
+    def measure_phase_s(self, now: float) -> float:
+        """Return the time so far for which the call is blocked, in its shard or on an engine."""
+        return max(0.0, now - self.record.admitted_at - self.record.phase_times.total_s)
+
+    def sum_phase_times(self, now: float, engine_queue_s: float = 0.0) -> PhaseTimes:
+        """Include the current phase. `engine_queue_s` is the wait of an attempt that has ended."""
+        times, duration_s = self.record.phase_times, self.measure_phase_s(now)
+        if not duration_s:
+            return times
+        is_blocked, is_bound = self.phase is CallPhase.BLOCKED, self.phase is CallPhase.BOUND
+        return PhaseTimes(
+            times.total_s + duration_s,
+            times.dependency_wait_s + duration_s * is_blocked,
+            times.shard_queue_s + duration_s * (not (is_blocked or is_bound)),
+            times.earlier_queue_s + min(engine_queue_s, duration_s),
+        )
+
+    def end_phase(self, now: float, engine_queue_s: float = 0.0) -> None:
+        self.record.phase_times = self.sum_phase_times(now, engine_queue_s)
 
 
 class Attempt(msgspec.Struct, gc=False, eq=False):

@@ -1,88 +1,144 @@
 """A shard's statistics that do not belong to one model. No decision depends on them."""
 
+import math
 from collections import OrderedDict
+from copy import copy
+from itertools import islice
 
 import msgspec
 
-from plas.protocol.statistics import Histogram, is_quota
+from plas.protocol.slots import Assignment, SlotMap
+from plas.protocol.statistics import SLOWDOWN_WINDOW_S, Histogram, ProgramRejections, is_quota
 from plas.scheduler.core.call_recorder import CallRecorder
 from plas.scheduler.core.rejection_log import MAX_REJECTED_PROGRAMS, RejectionLog
 from plas.scheduler.core.state import Program
 from plas.scheduler.pools.statistics import Interval, PoolStatistics
 
 COMMIT_BOUNDS_S = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
+MAX_RETRY_INTERVAL_S = SLOWDOWN_WINDOW_S
+"""Wall seconds. A rejected client is taken to retry within this time, if at all."""
+MAX_LISTED_PROGRAMS = 2000
+"""Limits how much rejected programs delay a resize, which is most urgent in an overload."""
 
 
-class RejectedProgram(msgspec.Struct, gc=False):
-    first_rejected_at: float
-    rejection_count: int = 0
-    reason: str = ""
+class _RejectedProgram(msgspec.Struct, gc=False):
+    rejections: ProgramRejections
+    rejected_at: float
     interval: Interval | None = None
     """The interval whose `unadmitted_program_count` includes it."""
+    is_exported: bool = False
+
+    def set_interval(self, interval: Interval | None) -> None:
+        if self.interval is not None:
+            self.interval.unadmitted_program_count -= 1
+        self.interval = interval
+        if interval is not None:
+            interval.unadmitted_program_count += 1
 
 
 class Statistics:
     """`now` is in model seconds, like the shard's clock."""
 
-    def __init__(self, time_scale: float, now: float) -> None:
+    def __init__(self, time_scale: float, had_owner: bool, now: float) -> None:
         self.time_scale = time_scale
         self.commit_count = 0
         self.commit_latency = Histogram.create(COMMIT_BOUNDS_S)
         self.commit_started_at: float | None = None
         """Set while a commit is in flight."""
         self.recorder = CallRecorder(time_scale)
-        self.rejection_log = RejectionLog(now / time_scale, MAX_REJECTED_PROGRAMS)
-        self._rejected_programs: OrderedDict[int, RejectedProgram] = OrderedDict()
-        """By the hash of the program's key. The least recently rejected program is first."""
+        self.rejection_log = RejectionLog(MAX_REJECTED_PROGRAMS)
+        self._rejected_programs: OrderedDict[str, _RejectedProgram] = OrderedDict()
+        """By the program's key. The least recently rejected program is first."""
+        self._complete_since = now if had_owner else -math.inf
+        self._assignment: Assignment | None = None
+
+    def observe_slot_map(self, slot_map: SlotMap, now: float) -> None:
+        """A shard's statistics do not move with its slots."""
+        if slot_map.resize is not None or self._assignment not in (None, slot_map.assignment):
+            self._complete_since = now
+        self._assignment = slot_map.assignment
+
+    def measure_history_s(self, now: float) -> float:
+        """Return the wall seconds since the last takeover or resize."""
+        return (now - self._complete_since) / self.time_scale
 
     def record_rejection(
-        self, program: Program, pool: PoolStatistics, reason: str, now: float
+        self, program: Program, pool: PoolStatistics, model: str, reason: str, now: float
     ) -> None:
-        """`pool` is that of the model that has rejected the program."""
-        rejected = self._pop_rejected_program(program)
-        self.rejection_log.add_request(program, reason, rejected is None, now / self.time_scale)
-        interval = pool.record_rejection(program, reason, rejected is None, now)
-        if rejected is None:
-            rejected = RejectedProgram(now)
-            if len(self._rejected_programs) >= MAX_REJECTED_PROGRAMS:
-                self._rejected_programs.popitem(last=False)
-        rejected.rejection_count += 1
-        rejected.reason = reason
-        self._rejected_programs[hash(program.key)] = rejected
-        if not is_quota(reason):
-            interval.overload_counts[reason] += 1
-            interval.unadmitted_program_count += 1
-            rejected.interval = interval
+        """`pool` is that of `model`, which has rejected the program."""
+        is_first = not self.was_rejected(program)
+        self.rejection_log.add_request(program, reason, is_first, now / self.time_scale)
+        pool.record_rejection(program, reason, is_first, now)
+        rejections = self._take_rejections(program.key, now)
+        rejections.rejection_count += 1
+        rejections.reason, rejections.model = reason, model
+        self._add_rejections(program.key, rejections, pool, now)
 
     def was_rejected(self, program: Program) -> bool:
-        return hash(program.key) in self._rejected_programs
+        return program.key in self._rejected_programs
 
     def describe_rejections(self, program: Program, now: float) -> str:
         """Return a clause for the error that a program has no admitted call, or an empty string."""
-        rejected = self._rejected_programs.get(hash(program.key))
-        if rejected is None:
+        if (rejected := self._rejected_programs.get(program.key)) is None:
             return ""
+        rejections = rejected.rejections
         return (
-            f"; it was rejected {rejected.rejection_count} times in the last "
-            f"{now - rejected.first_rejected_at:.0f} s (reason: {rejected.reason})"
+            f"; it was rejected {'at least ' * rejections.is_partial}{rejections.rejection_count} "
+            f"times in the last {now - rejections.first_rejected_at:.0f} s "
+            f"(reason: {rejections.reason})"
         )
 
     def record_admission(self, program: Program, pool: PoolStatistics, now: float) -> None:
-        """Count a new program, and set its `rejection_count` and `rejected_s`."""
+        """Count a new program, and copy its rejections into it."""
         pool.record_admission(program)
-        if (rejected := self._pop_rejected_program(program)) is not None:
-            program.rejection_count = rejected.rejection_count
-            program.rejected_s = now - rejected.first_rejected_at
+        rejections = self._take_rejections(program.key, now)
+        program.rejection_count = rejections.rejection_count
+        program.rejected_s = now - rejections.first_rejected_at
+        program.has_partial_history = rejections.is_partial
+
+    def list_rejected_keys(self, now: float) -> list[str]:
+        """Return the keys of the latest programs that can still retry, and are not exported."""
+        start = now - MAX_RETRY_INTERVAL_S * self.time_scale
+        latest = islice(reversed(self._rejected_programs.items()), MAX_LISTED_PROGRAMS)
+        return [key for key, item in latest if item.rejected_at > start and not item.is_exported]
+
+    def export_rejections(self, key: str) -> ProgramRejections | None:
+        """Stop counting the program. The entry stays, because the export can be repeated."""
+        if (rejected := self._rejected_programs.get(key)) is None:
+            return None
+        rejected.set_interval(None)
+        rejected.is_exported = True
+        return copy(rejected.rejections)
+
+    def import_rejections(
+        self, key: str, rejections: ProgramRejections, pool: PoolStatistics, now: float
+    ) -> None:
+        """Continue the source's count, unless an earlier import has started that."""
+        known = self._rejected_programs.get(key)
+        if known is None or known.is_exported:
+            self._take_rejections(key, now)
+            self._add_rejections(key, rejections, pool, now)
+
+    def _take_rejections(self, key: str, now: float) -> ProgramRejections:
+        """Remove the entry of the program `key`. The result is empty if it has none."""
+        if (rejected := self._rejected_programs.pop(key, None)) is None:
+            return ProgramRejections(now, self.measure_history_s(now) < MAX_RETRY_INTERVAL_S)
+        rejected.set_interval(None)
+        rejected.rejections.is_partial |= rejected.is_exported
+        return rejected.rejections
+
+    def _add_rejections(
+        self, key: str, rejections: ProgramRejections, pool: PoolStatistics, now: float
+    ) -> None:
+        if len(self._rejected_programs) >= MAX_REJECTED_PROGRAMS:
+            _, evicted = self._rejected_programs.popitem(last=False)
+            self._complete_since = max(self._complete_since, evicted.rejected_at)
+        rejected = self._rejected_programs[key] = _RejectedProgram(rejections, now)
+        if not is_quota(rejections.reason):
+            rejected.set_interval(pool.get_interval())
 
     def record_commit_end(self, now: float) -> None:
         assert self.commit_started_at is not None
         self.commit_count += 1
         self.commit_latency.observe((now - self.commit_started_at) / self.time_scale)
         self.commit_started_at = None
-
-    def _pop_rejected_program(self, program: Program) -> RejectedProgram | None:
-        rejected = self._rejected_programs.pop(hash(program.key), None)
-        if rejected is not None and rejected.interval is not None:
-            rejected.interval.unadmitted_program_count -= 1
-            rejected.interval = None
-        return rejected

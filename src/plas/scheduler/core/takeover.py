@@ -51,12 +51,15 @@ class ProgramTakeover:
             self._call_index.add_calls(program, digests)
         self._programs.mark_active(program, now)
         if shift_s:
+            program.has_partial_history |= shift_s > 0
             self._commits.mark_changed(program)  # The next commit changes the log's clock.
         for call_record in record.calls:
             call = OpenCall(program, program.get_member(call_record.model), call_record)
             call.runnable_at = min(call_record.admitted_at, now)
             call.wait_started_at = min(call_record.wait_started_at, now)
             self._lifecycle.open_call(call)
+            if not call.blocker_count:
+                call.phase = CallPhase.HELD  # Its wait in the shard continues.
         self._abandoned.restore_program(program, record.abandonments, now)
         # The wait since then counts towards the program's delay.
         wait_starts = (call.wait_started_at for call in program.open_calls.values())

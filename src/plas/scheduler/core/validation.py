@@ -66,7 +66,6 @@ def _validate_call(shard: Shard, call: OpenCall) -> None:
     assert phase is not CallPhase.ISOLATED or call in runnable_calls.isolated_calls
     assert (phase is CallPhase.SUSPENDED) == (call in runnable_calls.suspended_calls)
     assert (phase is CallPhase.BOUND) == (call.attempt is not None)
-    assert (phase in (CallPhase.BLOCKED, CallPhase.BOUND)) == (call.queued_at is None)
     assert call.attempt is None or call.attempt.call is call
     assert all(waiter.target is call for waiter in call.waiters)
     assert call.waiters.keys() >= set(call.streams)

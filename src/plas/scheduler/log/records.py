@@ -33,6 +33,16 @@ class Record(msgspec.Struct, array_like=True, gc=False, omit_defaults=True):
     """Encoded as a msgpack array. Trailing fields that an older record lacks get their defaults."""
 
 
+class PhaseTimes(msgspec.Struct, array_like=True, gc=False, frozen=True):
+    """The durations of an open call's past phases, in model seconds. See `Timing`."""
+
+    total_s: float = 0.0
+    """From the call's admission to the start of its current phase."""
+    dependency_wait_s: float = 0.0
+    shard_queue_s: float = 0.0
+    earlier_queue_s: float = 0.0
+
+
 class CallRecord(Record):
     """An open call."""
 
@@ -79,6 +89,7 @@ class CallRecord(Record):
     """Those of `Submit`. Before store schema 15, `request_hash` is None."""
     variant: str = ""
     """`model_name`, if servers list it beside `model`."""
+    phase_times: PhaseTimes = PhaseTimes()
 
     def measure_parameters(self) -> int:
         """Return the size in bytes of the fields whose size the client chooses."""
@@ -101,11 +112,12 @@ class CallUpdate(Record):
     """The end of `CallRecord.text`, which has `text_length` characters in total.
 
     A `text_length` of 0 discards the text."""
+    phase_times: PhaseTimes = PhaseTimes()
 
     def apply(self, record: CallRecord) -> None:
         record.cancel_reason, record.attempt_count = self.cancel_reason, self.attempt_count
         record.prefill_tokens, record.output_tokens = self.prefill_tokens, self.output_tokens
-        record.wait_started_at = self.wait_started_at
+        record.wait_started_at, record.phase_times = self.wait_started_at, self.phase_times
         record.text = (record.text + self.new_text) if self.text_length else ""
         assert len(record.text) == self.text_length, f"the log lacks output of {self.call_id!r}"
 
@@ -177,6 +189,7 @@ class ProgramRecord(Record):
     """In the order of their first calls. Empty before store schema 15."""
     alias_models: dict[str, str] = {}
     deleted_part_hashes: bytes = b""
+    has_partial_history: bool = False
 
 
 class ProgramSnapshot(Record):

@@ -321,6 +321,7 @@ def _mark_logged(call: OpenCall) -> CallUpdate:
         record.output_tokens,
         record.wait_started_at,
         len(record.text),
+        phase_times=record.phase_times,
     )
     return state
 
@@ -360,4 +361,5 @@ def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
         ],
         alias_models=program.alias_models,
         deleted_part_hashes=program.deleted_part_hashes,
+        has_partial_history=program.has_partial_history,
     )

@@ -72,8 +72,6 @@ class RunnableCalls:
 
     def enqueue_call(self, call: OpenCall, now: float) -> None:
         member = call.member
-        if call.queued_at is None:
-            call.queued_at = now
         if self._is_awaiting_prompt_or_export(call, now) or self._is_awaiting_engine(
             call, self._engines.is_context_absent, now
         ):

@@ -14,6 +14,7 @@ from plas.protocol.statistics import (
     Histogram,
     TenantStats,
     get_tenant_entry,
+    is_quota,
     round_slowdown,
 )
 from plas.scheduler.core.rejection_log import MAX_REJECTED_PROGRAMS, RejectionLog
@@ -73,8 +74,11 @@ def estimate_open_slowdown(program: Program, mean_call_s: float, now: float) -> 
 
 
 def _compute_known_wait_s(call: OpenCall, now: float) -> float:
-    shard_wait_s = call.shard_queue_s + (0.0 if call.queued_at is None else now - call.queued_at)
-    return max(shard_wait_s, now - call.wait_started_at - MAX_REPORT_INTERVAL_S)
+    times = call.sum_phase_times(now)
+    return max(
+        times.shard_queue_s + times.earlier_queue_s,
+        now - call.wait_started_at - MAX_REPORT_INTERVAL_S,
+    )
 
 
 def get_size_group(program: Program) -> int:
@@ -93,7 +97,7 @@ class PoolStatistics:
         self.program_slowdowns = [Histogram.create(SLOWDOWN_BOUNDS) for _ in CALL_COUNT_LABELS]
         self.rejection_counts: Counter[str] = Counter()
         self.rejected_program_count = 0
-        self.rejection_log = RejectionLog(now / time_scale, MAX_REJECTED_PROGRAMS)
+        self.rejection_log = RejectionLog(MAX_REJECTED_PROGRAMS)
         self.mean_call_s = 1.0
         """A moving average of the time for which a completed call ran on its engine."""
         self._counters = counters
@@ -113,14 +117,15 @@ class PoolStatistics:
         intervals = [interval for interval in self._intervals if interval.started_at >= start]
         return intervals or [self._intervals[-1]]
 
-    def record_rejection(
-        self, program: Program, reason: str, is_first: bool, now: float
-    ) -> Interval:
-        """Count a rejected request, and return the current interval."""
+    def record_rejection(self, program: Program, reason: str, is_first: bool, now: float) -> None:
         self._counters.programs_rejected += 1
         self.rejection_counts[reason] += 1
         self.rejected_program_count += is_first
         self.rejection_log.add_request(program, reason, is_first, now / self.time_scale)
+        if not is_quota(reason):
+            self._intervals[-1].overload_counts[reason] += 1
+
+    def get_interval(self) -> Interval:
         return self._intervals[-1]
 
     def record_admission(self, program: Program) -> None:
@@ -131,7 +136,8 @@ class PoolStatistics:
         time_scale = self.time_scale
         latency_s = now - call.runnable_at
         self.call_latency.observe(latency_s / time_scale)
-        self.queue_wait.observe((result.timing.shard_queue_s + report.queue_s) / time_scale)
+        queue_s = result.timing.shard_queue_s + result.timing.earlier_queue_s + report.queue_s
+        self.queue_wait.observe(queue_s / time_scale)
         if report.first_token_s is not None:
             first_token_s = max(0.0, latency_s - report.engine_s) + report.first_token_s
             self.time_to_first_token.observe(first_token_s / time_scale)

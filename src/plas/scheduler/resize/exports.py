@@ -24,6 +24,7 @@ from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.lost_data import LOST_ROW, is_program_lost
 from plas.scheduler.core.programs import Programs, decode_snapshot
 from plas.scheduler.core.reads import PendingRead
+from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.log.exported_retries import ExportedRetries
 from plas.scheduler.log.purge import LogPurge
 from plas.scheduler.log.records import CallRecord, CallSummary
@@ -78,6 +79,7 @@ class Exporter:
         late_changes: LateChanges,
         log_purge: LogPurge,
         exported_retries: ExportedRetries,
+        statistics: Statistics,
     ) -> None:
         self._guard = guard
         self._commits = commits
@@ -91,8 +93,9 @@ class Exporter:
         self._continuable_keys: set[str] = set()
         """The inferred programs that were live until their export, and have not been purged."""
         self._exported_retries = exported_retries
+        self._statistics = statistics
 
-    def list_programs(self, peer: int, request: ListPrograms) -> None:
+    def list_programs(self, peer: int, request: ListPrograms, now: float) -> None:
         prefix = "" if request.tenant is None else build_program_key(request.tenant, "")
         # Each pass of a tenant's deletion starts at the first key, and has a timeout.
         tombstones = TombstoneRange(prefix)
@@ -117,7 +120,8 @@ class Exporter:
         if request.map_version > self._guard.slot_maps.current.version:
             self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
         elif request.after_key is None:
-            send_keys(list(self._programs.by_key), prefix)
+            rejected_keys = [] if prefix else self._statistics.list_rejected_keys(now)
+            send_keys([*self._programs.by_key, *rejected_keys], prefix)
         else:
             read = ReadProgramKeys(after_key, LISTED_KEY_COUNT)
             on_loss = partial(reply_not_ready, self._commits, peer, request.request_id)
@@ -236,6 +240,7 @@ class Exporter:
             self._commits.add_reply(peer, page)
 
         if not row.programs:
+            page.rejections = self._statistics.export_rejections(key)
             self._commits.add_reply(peer, page)
             return
         [stored] = row.programs

@@ -12,7 +12,10 @@ from plas.scheduler.core.history import decode_call, decode_summary
 from plas.scheduler.core.lost_data import LOST_PROMPT_LOCATION, LOST_RESULT_ID, LOST_ROW
 from plas.scheduler.core.programs import Programs, decode_snapshot
 from plas.scheduler.core.reads import PendingRead
+from plas.scheduler.core.statistics import Statistics
+from plas.scheduler.log.clocks import compute_clock_shift_s
 from plas.scheduler.log.records import ImportRecord, ProgramSnapshot
+from plas.scheduler.pools.registry import ModelPools
 from plas.scheduler.resize.exports import reply_not_ready
 from plas.scheduler.resize.slot_guard import SlotGuard
 from plas.store.interface import ProgramStatus, ReadProgram, ReadResult, StoredProgram
@@ -28,18 +31,22 @@ class Importer:
         guard: SlotGuard,
         commits: CommitQueue,
         programs: Programs,
+        pools: ModelPools,
+        statistics: Statistics,
         take_over_program: Callable[[str, ProgramSnapshot, float | None, float], object],
     ) -> None:
         self._guard = guard
         self._commits = commits
         self._programs = programs
+        self._pools = pools
+        self._statistics = statistics
         self._take_over_program = take_over_program
         self._loading_keys: set[str] = set()
         self._backlog_bytes = 0
         self._stored_pages: deque[tuple[int, int]] = deque()
         """The commit number and the size of each page in the backlog that has a commit."""
 
-    def import_program(self, peer: int, request: ImportProgram) -> None:
+    def import_program(self, peer: int, request: ImportProgram, now: float) -> None:
         key, page = request.move.key, request.page
         page_bytes = sum(
             len(value) for value in (page.snapshot, *page.prompts.values(), *page.results) if value
@@ -64,6 +71,7 @@ class Importer:
             self._commits.add_reply(peer, MoveOutcome(request.request_id, "done"))
         elif request.page.status == "absent":
             self._guard.mark_absent(request.move.resize_id, key)
+            self._import_rejections(key, page, now)
             self._commits.add_reply(peer, MoveOutcome(request.request_id, "done"))
         elif key in self._loading_keys or self._is_backlog_full():
             self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
@@ -73,6 +81,12 @@ class Importer:
             read = PendingRead(*split_program_key(key), ReadProgram(key), store_page)
             read.on_loss = reject_page
             self._commits.reads.add(read)
+
+    def _import_rejections(self, key: str, page: ProgramPage, now: float) -> None:
+        if (rejections := page.rejections) and (pool := self._pools.get_served(rejections.model)):
+            shift_s = compute_clock_shift_s(page.exported_at, now, self._statistics.time_scale)
+            rejections.first_rejected_at += shift_s
+            self._statistics.import_rejections(key, rejections, pool.statistics, now)
 
     def _is_backlog_full(self) -> bool:
         while self._stored_pages and self._stored_pages[0][0] <= self._commits.completed_number:

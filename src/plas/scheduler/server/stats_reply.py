@@ -132,7 +132,7 @@ class _Scope:
                 engine.spec,
                 engine.status,
                 _get_engine_state(engine) if is_responsive(link) else "unresponsive",
-                engine.attempt_count,
+                engine.attempt_count + engine.share.other_call_count,
             )
             for engine in link.engines.values()
             if self._covers(engine.spec.model) and not engine.share.is_borrowed
@@ -154,8 +154,8 @@ class _Scope:
         return ShardLoad(
             state="overloaded" if reasons else "serving",
             overload_reason=max(reasons, key=reasons.__getitem__, default=None),
-            # A report can include work from before the window.
-            utilization=min(1.0, service_us / 1e6 / capacity_s) if capacity_s else 0.0,
+            utilization=service_us / 1e6 / capacity_s if capacity_s else 0.0,
+            history_s=self._shard.statistics.measure_history_s(self._now),
             desired_engine_count=sum(
                 pool.policy.get_desired_engine_count() for pool in self._served_pools
             ),

@@ -2,12 +2,16 @@
 
 const MARGIN = { left: 44, right: 8, top: 8, bottom: 20 };
 const MAX_SAMPLE_GAP_S = 10;
-const PARTIAL = { label: "a shard did not answer", color: "unknown" };
+const PARTIAL = { label: "partial", color: "unknown" };
 const COMPACT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 export const getElement = (id) => document.getElementById(id);
 export const UNKNOWN = "unknown";
 export const formatCount = (value) => (value === null ? UNKNOWN : Math.round(value).toLocaleString("en"));
+/** A count that can lack a part is a lower bound. */
+export const markCount = (value, isPartial) => (isPartial && value !== null ? "≥ " : "") + formatCount(value);
+/** A ratio or a percentile of partial data can be too low or too high. */
+export const markRatio = (text, isPartial) => (isPartial && /\d/.test(text) ? `≈ ${text}` : text);
 export const formatDuration = (seconds) =>
   (seconds < 100 ? `${Math.round(seconds)} s` : `${Math.round(seconds / 60)} min`);
 export const formatCompact = (value) => COMPACT.format(value);
@@ -83,13 +87,13 @@ function splitIntoRuns(samples, isIncluded) {
   return runs;
 }
 
-/** The y axis reaches at least `minRange`. An unknown value leaves a gap. */
-export function drawTimeSeries(container, samples, nowS, series, minRange = 4, formatTick = formatCompact) {
+/** The y axis reaches at least `minRange`. An unknown value leaves a gap, and samples with `partialKey` are shaded. */
+export function drawTimeSeries(container, samples, nowS, series, partialKey, minRange = 4, formatTick = formatCompact) {
   const ticks = chooseTicks(Math.max(minRange, ...samples.flatMap((sample) => series.map(({ key }) => sample[key]))));
   const plot = new Plot(container, 160, ticks, formatTick);
   const spanS = Math.max(30, nowS - (samples[0]?.time_unix_s ?? nowS));
   const locate = (timeS) => Math.min(1, Math.max(0, 1 - (nowS - timeS) / spanS));
-  const partialRuns = splitIntoRuns(samples, (sample) => sample.is_partial);
+  const partialRuns = splitIntoRuns(samples, (sample) => sample[partialKey]);
   for (const run of partialRuns) {
     const range = [locate(run[0].time_unix_s - 1.5), locate(run.at(-1).time_unix_s + 1.5)];
     plot.addBar(range, [0, ticks.at(-1)], PARTIAL.color, PARTIAL.label);

@@ -2,9 +2,10 @@
 
 import {
   UNKNOWN, createElement, drawSlowdowns, drawTimeSeries, getElement, formatCount, formatDuration, formatPercent,
+  markCount, markRatio,
 } from "./charts.js";
 import { drawHealth, listNotices } from "./health.js";
-import { drawEngines, drawEvents, drawParts, drawPrograms, drawTenants, formatPeriodCount, formatTotal } from "./tables.js";
+import { describeGap, drawEngines, drawEvents, drawParts, drawPrograms, drawTenants, formatTotal } from "./tables.js";
 
 function drawHeader(overview) {
   const { cells, models, cluster } = overview;
@@ -35,31 +36,35 @@ function describeHeadroom({ engine_count: engineCount, desired_engine_count: des
 const sumField = (items, key) => items.reduce((total, item) => total + item[key], 0);
 
 /** After a takeover and a gateway's restart, only the page's earlier samples have the former owner's programs. */
-function countRejectedPrograms({ tenants, samples, has_gaps: hasGaps, started_unix_s: startedS }) {
-  const earlierSamples = samples.filter((sample) => hasGaps && sample.time_unix_s < startedS);
+function countRejectedPrograms({ tenants, samples, is_partial: isPartial, started_unix_s: startedS }) {
+  const earlierSamples = samples.filter((sample) => isPartial.rejections && sample.time_unix_s < startedS);
   return Math.max(
     sumField(tenants.map((row) => row.rejections), "program_count"), sumField(earlierSamples, "rejected_program_count"));
 }
 
 function drawTotals(overview) {
-  const { summary, samples, call_count: callCount, windows_s: windows } = overview;
-  const sumSamples = (key) => sumField(samples, key);
+  const { summary, samples, call_count: callCount, windows_s: windows, is_partial: isPartial } = overview;
+  const sumSamples = (key) => sumField(samples, key), lastSample = samples.at(-1);
   // A gateway's first sample has no predecessor, and so no increase.
   const lostCount = samples.length > 1 ? sumSamples("lost_attempt_count") : null;
-  const hasSampleGaps = overview.has_gaps || samples.slice(1).some((sample) => sample.calls_per_s === null);
-  const period = `last ${formatDuration(samples.length ? samples.at(-1).time_unix_s - samples[0].time_unix_s : 0)}`;
+  const isUnreachable = summary.unreachable_shard_count > 0;
+  const hasSampleGaps = isUnreachable || samples.slice(1).some((sample) => sample.has_partial_increases);
+  const period = `last ${formatDuration(samples.length ? lastSample.time_unix_s - samples[0].time_unix_s : 0)}`;
   const promptTokens = sumSamples("prompt_tokens");
-  const missing = summary.missing_engine_count ? `, ${summary.missing_engine_count} missing` : "";
+  const hitRate = formatPercent(promptTokens ? sumSamples("cached_tokens") / promptTokens : null);
+  const utilization = markRatio(formatPercent(summary.utilization), summary.has_partial_utilization);
+  const missing = summary.missing_engine_count ? `, ${formatTotal(summary, summary.missing_engine_count)} missing` : "";
   const totals = [
     ["Engines serving", formatTotal(summary, summary.engine_count), describeHeadroom(summary) + missing],
-    ["Utilization", summary.engine_count === null ? UNKNOWN : formatPercent(summary.utilization), "of capacity"],
+    ["Utilization", summary.engine_count === null ? UNKNOWN : utilization, "of capacity"],
     ["Live programs", formatTotal(summary, summary.live_program_count), "in memory"],
-    ["Calls per second", formatTotal(summary, samples.at(-1)?.calls_per_s ?? null), "completed"],
-    ["Calls completed", formatCount(callCount), "all time"],
-    ["Cache hit rate", formatPercent(promptTokens ? sumSamples("cached_tokens") / promptTokens : null), period],
-    ["Programs rejected", formatPeriodCount(overview, countRejectedPrograms(overview)),
+    ["Calls per second",
+      formatTotal(summary, lastSample?.calls_per_s ?? null, isUnreachable || lastSample?.has_partial_increases), "completed"],
+    ["Calls completed", markCount(callCount, isPartial.call_count), "all time"],
+    ["Cache hit rate", markRatio(hitRate, hasSampleGaps), period],
+    ["Programs rejected", formatTotal(summary, countRejectedPrograms(overview), isPartial.rejections),
       `last ${formatDuration(windows.rejections)}`],
-    ["Attempts lost", formatPeriodCount({ summary, has_gaps: hasSampleGaps }, lostCount), period],
+    ["Attempts lost", formatTotal(summary, lostCount, hasSampleGaps), period],
   ];
   getElement("totals").replaceChildren(...totals.map(([label, value, note]) => createElement("div", {},
     createElement("dt", {}, label), createElement("dd", {}, value), createElement("small", {}, note))));
@@ -68,27 +73,30 @@ function drawTotals(overview) {
 function drawCharts({ samples, time_unix_s: nowS }) {
   drawTimeSeries(getElement("utilization-chart"), samples, nowS, [
     { key: "utilization", label: "utilization", color: "blue" },
-  ], 1, formatPercent);
+  ], "has_partial_utilization", 1, formatPercent);
   drawTimeSeries(getElement("headroom-chart"), samples, nowS, [
     { key: "engine_count", label: "serving", color: "teal" },
     { key: "desired_engine_count", label: "needed", color: "purple" },
-  ]);
+  ], "is_partial");
   drawTimeSeries(getElement("load-chart"), samples, nowS, [
     { key: "running_call_count", label: "on engines", color: "blue" },
     { key: "waiting_call_count", label: "waiting in shards", color: "red" },
-  ]);
+  ], "is_partial");
   drawTimeSeries(getElement("admission-chart"), samples, nowS, [
     { key: "admitted_per_s", label: "admitted", color: "teal" },
     { key: "rejected_per_s", label: "rejected, without retries", color: "red" },
-  ]);
+  ], "has_partial_increases");
 }
 
-function drawSlowdownPanel({ slowdowns, summary, unadmitted_program_count: unadmittedCount, windows_s: windows }) {
-  const period = `last ${formatDuration(windows.slowdowns)}`, chart = getElement("slowdown-chart");
+function drawSlowdownPanel(overview) {
+  const { slowdowns, summary, unadmitted_program_count: unadmittedCount, is_partial: { slowdowns: isPartial } } = overview;
+  const period = `last ${formatDuration(overview.windows_s.slowdowns)}`, chart = getElement("slowdown-chart");
   getElement("slowdown-window").textContent = `estimated, by calls per program, ${period}`;
   if (slowdowns.some((group) => group.p50 !== null)) drawSlowdowns(chart, slowdowns);
-  else chart.textContent = summary.engine_count === null ? UNKNOWN : `No program was active in the ${period}.`;
+  else chart.textContent = isPartial ? UNKNOWN : `No program was active in the ${period}.`;
+  getElement("slowdown-gap").textContent = describeGap(summary, isPartial);
   getElement("slowdown-note").textContent = "Unfinished programs count with their delay so far. "
+    + (overview.scope_model === null ? "" : "Slowdowns and admissions count in the model of a program's first call. ")
     + (unadmittedCount ? `Rejected programs that are not admitted yet count as ∞: ${formatCount(unadmittedCount)}.` : "");
 }
 
@@ -96,5 +104,5 @@ function drawSlowdownPanel({ slowdowns, summary, unadmitted_program_count: unadm
 export function drawOverview(overview, selectProgram) {
   const panels = [drawHeader, drawTotals, drawCharts, drawSlowdownPanel, drawTenants, drawParts, drawEngines, drawEvents];
   for (const draw of panels) draw(overview);
-  drawPrograms(overview.programs, selectProgram);
+  drawPrograms(overview, selectProgram);
 }

@@ -2,6 +2,7 @@
 
 import {
   UNKNOWN, createElement, getElement, formatCompact, formatCount, formatDuration, formatPercent, formatSeconds,
+  markCount, markRatio,
 } from "./charts.js";
 import { describeReason } from "./health.js";
 
@@ -10,16 +11,15 @@ const SEVERITIES = { serving: "", retired: "", resizing: "notice", draining: "no
 
 const getSeverity = (row) => (SEVERITIES[row.state] ?? "failing") || (row.missing_engine_count ? "warning" : "");
 
-/** Formats a total of `summary`, which lacks the shards that did not answer. */
-export function formatTotal(summary, value) {
-  if (!summary.unreachable_shard_count) return formatCount(value);
-  return summary.engine_count === null || value === null ? UNKNOWN : `≥ ${formatCount(value)}`;
+/** Formats a count of the scope of `summary`. By default it is a current one, which lacks only unreachable shards. */
+export function formatTotal(summary, value, isPartial = summary.unreachable_shard_count > 0) {
+  return isPartial && summary.engine_count === null && !value ? UNKNOWN : markCount(value, isPartial);
 }
 
-/** Formats a count over a period, which lacks what a former or unreachable owner has not reported. */
-export function formatPeriodCount({ summary, has_gaps: hasGaps }, value) {
-  if (!hasGaps || value === null) return formatCount(value);
-  return summary.engine_count === null && !value ? UNKNOWN : `≥ ${formatCount(value)}`;
+/** Returns the note for a panel whose window contains missing data. */
+export function describeGap(summary, isPartial) {
+  if (!isPartial) return "";
+  return summary.unreachable_shard_count ? "Partial: a shard does not answer." : "Partial: statistics restart at a takeover or resize.";
 }
 
 /** `columns` maps each heading to its cell of a row. A heading that starts with # is numeric. */
@@ -33,21 +33,24 @@ function drawTable(id, rows, columns, getRowClass = () => "") {
 }
 
 export function drawTenants(overview) {
-  const { tenants, summary, time_unix_s: nowS, windows_s: windows } = overview;
+  const { tenants, summary, time_unix_s: nowS, windows_s: windows, is_partial: isPartial } = overview;
+  const formatRejections = (count) => formatTotal(summary, count, isPartial.rejections);
   const filter = getElement("tenant-filter").value.toLowerCase();
   const rows = tenants.filter((row) => row.tenant.toLowerCase().includes(filter)).slice(0, MAX_TENANT_ROWS);
   const listReasons = (row) => Object.entries(row.rejections.request_counts).sort((a, b) => b[1] - a[1]);
   const affectedCount = tenants.filter((row) => listReasons(row).length).length;
   getElement("tenant-window").textContent = `${rows.length} of ${tenants.length} shown; `
-    + `${formatPeriodCount(overview, affectedCount)} had rejections in the last ${formatDuration(windows.rejections)}; `
+    + `${formatRejections(affectedCount)} had rejections in the last ${formatDuration(windows.rejections)}; `
     + `service and admissions cover ${formatDuration(windows.tenants)}`;
+  getElement("tenant-note").textContent = describeGap(summary, isPartial.tenants);
   drawTable("tenants", rows, {
     "Tenant": (row) => row.tenant || "(others)",
     "#Weight": (row) => row.weight,
-    "#Service": (row) => (summary.engine_count === null ? UNKNOWN : formatPercent(row.service_share)),
-    "#Admitted programs": (row) => formatTotal(summary, row.admitted_program_count),
-    "#Rejected programs": (row) => formatPeriodCount(overview, row.rejections.program_count),
-    "#Rejected requests": (row) => formatPeriodCount(overview, listReasons(row).reduce((total, item) => total + item[1], 0)),
+    "#Service": (row) =>
+      (summary.engine_count === null ? UNKNOWN : markRatio(formatPercent(row.service_share), isPartial.tenants)),
+    "#Admitted programs": (row) => formatTotal(summary, row.admitted_program_count, isPartial.tenants),
+    "#Rejected programs": (row) => formatRejections(row.rejections.program_count),
+    "#Rejected requests": (row) => formatRejections(listReasons(row).reduce((total, item) => total + item[1], 0)),
     "#Last rejection": ({ rejections: { last_unix_s: lastS } }) =>
       (lastS ? `${formatDuration(Math.max(0, nowS - lastS))} ago` : ""),
     "Main reason": (row) => describeReason(listReasons(row)[0]?.[0] ?? ""),
@@ -64,7 +67,7 @@ export function drawParts({ models, cells, cluster, scope_cells: scopeCells, sta
     "#Engines": (row) => formatTotal(row, row.engine_count),
     "#Missing": (row) => formatTotal(row, row.missing_engine_count),
     "#Needed": (row) => formatCount(row.desired_engine_count),
-    "#Utilization": (row) => formatPercent(row.utilization),
+    "#Utilization": (row) => markRatio(formatPercent(row.utilization), row.has_partial_utilization),
   };
   const { "#Missing": _, ...modelColumns } = summaryColumns; // A missing server reports no model.
   drawTable("models", models, { "Model": (row) => row.model || "–", ...modelColumns }, getSeverity);
@@ -105,7 +108,8 @@ export function drawEvents({ events }) {
   }, (row) => (row.is_failure ? "failing" : ""));
 }
 
-export function drawPrograms(programs, selectProgram) {
+export function drawPrograms({ programs, summary }, selectProgram) {
+  getElement("program-note").textContent = describeGap(summary, summary.unreachable_shard_count > 0);
   // Rows that move under the pointer or the keyboard focus could not be selected.
   if (getElement("programs").matches(":hover, :has(:focus-visible)")) return;
   const createButton = ({ tenant, program_id: programId }) => {

@@ -22,16 +22,18 @@ function describeCall(call) {
     `${call.call_id}: ${call.status}${call.was_promoted ? ", promoted" : ""}`,
     ...Object.entries(call.phases_s).map(([phase, seconds]) => `${PHASES[phase].label}: ${formatSeconds(seconds)}`),
     `${call.cached_tokens} of ${call.prompt_tokens} prompt tokens cached, ${call.output_tokens} output`,
-    `attempt ${call.attempt_count} on ${call.engine || "no engine"}`,
+    `attempt ${call.attempt_count} on ${call.engine || "no engine"}${call.model && `, model ${call.model}`}`,
   ].join("\n");
 }
 
 function describeProgram(programId, timeline, otherTenants) {
-  const rejections = timeline.rejection_count ? `, rejected ${timeline.rejection_count} times` : "";
+  const mark = timeline.is_partial ? "≥ " : "";
+  const rejections = timeline.rejection_count ? `, rejected ${mark}${timeline.rejection_count} times` : "";
+  const gap = timeline.is_partial ? ". Partial: after a takeover or resize, earlier rejections or an outage can be missing" : "";
   const others = otherTenants.length ? `. The ID also exists in: ${otherTenants.join(", ")}` : "";
   return `${programId}: ${timeline.status}, ${timeline.call_count} calls, tenant ${timeline.tenant}, `
-    + `${formatSeconds(sumPhases(timeline))} elapsed, ${formatSeconds(timeline.service_us / 1e6)} of service`
-    + `${rejections}${others}`;
+    + `${mark}${formatSeconds(sumPhases(timeline))} elapsed, ${formatSeconds(timeline.service_us / 1e6)} of service`
+    + `${rejections}${gap}${others}`;
 }
 
 export function drawTimeline(programId, timeline, otherTenants) {
@@ -64,6 +66,9 @@ export function drawTimeline(programId, timeline, otherTenants) {
   const legend = Object.entries(totals).filter(([, seconds]) => seconds > 0).map(([phase, seconds]) =>
     ({ label: `${PHASES[phase].label}: ${formatSeconds(seconds)}`, color: PHASES[phase].color }));
   legend.push({ label: `promoted calls: ${calls.filter((call) => call.was_promoted).length}`, color: "teal" });
+  if (calls.some((call) => call.status !== "completed" && call.phases_s.running)) {
+    legend.push({ label: "the time on an engine of an open or cancelled call includes its engine queue", color: "blue" });
+  }
   getElement("timeline-summary").textContent = describeProgram(programId, timeline, otherTenants);
   container.replaceChildren(plot.svg, createLegend(legend));
 }
