@@ -109,7 +109,7 @@ def test_program_on_idle_engines_takes_its_alone_time(tmp_path_factory, data):
 
 def test_skipped_programs_leave_the_same_cold_prefixes(mixed_path):
     programs = list(read_workload(mixed_path))
-    selected = read_workload(mixed_path, lambda _, program_id: int(program_id[1:]) % 2)
+    selected = read_workload(mixed_path, lambda header: int(header.program_id[1:]) % 2)
     assert list(selected) == programs[1::2]
 
 

@@ -44,9 +44,11 @@ def test_bom_crlf_blank_lines_and_unknown_fields_are_accepted(tmp_path):
 def test_unselected_programs_are_skipped_without_validation(tmp_path):
     path = tmp_path / "workload.jsonl"
     path.write_text(f"{build_line('p1', calls=[])}\n{build_line('p2')}\n")
-    programs = read_workload(path, lambda tenant, program_id: (tenant, program_id) == ("t1", "p2"))
+    programs = read_workload(
+        path, lambda header: (header.tenant, header.program_id) == ("t1", "p2")
+    )
     assert [program.program_id for program in programs] == ["p2"]
-    assert list(read_workload(path, lambda tenant, program_id: False)) == []
+    assert list(read_workload(path, lambda header: False)) == []
 
 
 @pytest.mark.parametrize(
@@ -159,5 +161,5 @@ def test_prefix_part_is_cold_only_in_the_first_program_of_the_file_that_uses_it(
     prefix = [{"id": "system", "tokens": 1500}, {"id": "repository", "tokens": 500}]
     programs = read_text(tmp_path, f"{build_line('p1')}\n{build_line('p2', prefix=prefix)}")
     assert [program.cold_prefix_tokens for program in programs] == [1500, 500]
-    selected = read_workload(tmp_path / "workload.jsonl", lambda _, program_id: program_id == "p2")
+    selected = read_workload(tmp_path / "workload.jsonl", lambda header: header.program_id == "p2")
     assert list(selected) == programs[1:]

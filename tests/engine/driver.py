@@ -29,6 +29,7 @@ class EngineDriver:
         grant_delay_s=0.0,
         promotion_threshold_s=120.0,
         host_tier=None,
+        shared_store=None,
         **parameters,
     ):
         settings = PolicySettings(
@@ -38,7 +39,7 @@ class EngineDriver:
             parameters=parameters,
         )
         spec = EngineSpec(0, "engine", cache_tokens, speed, host_tier=host_tier)
-        self.engine = SimulatedEngine(spec, settings, random.Random(1))
+        self.engine = SimulatedEngine(spec, settings, random.Random(1), None, shared_store)
         self.now = 0.0
         self.results: dict[int, Finished] = {}
         self.other_reports = []

@@ -151,7 +151,7 @@ def test_every_call_ends_under_random_offers_releases_and_aborts(policy, seed):
     for time_s in [*range(60), 1e9]:
         driver.run(time_s)
         check_cache(scheduler.cache)
-        check_cache(scheduler.loader.host_cache)
-        assert scheduler.loader.host_cache.used_tokens <= tier.cache_tokens
+        check_cache(scheduler.loader.store.memory)
+        assert scheduler.loader.store.memory.used_tokens <= tier.cache_tokens
     assert len(driver.results) == 300
     assert scheduler.cache.pinned_tokens == 0

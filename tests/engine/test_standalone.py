@@ -125,7 +125,7 @@ def test_kv_events_report_the_eviction_of_the_oldest_session(urls: list[str]):
         socket.subscribe(b"")
         socket.connect(endpoint)
         for index in itertools.count():  # A subscription takes effect asynchronously.
-            complete_chat(urls[0], [{"role": "user", "content": str(index)}])
+            complete_chat(urls[0], [{"role": "user", "content": f"{index:2000}"}])
             if socket.poll(100):
                 break
         for session_id in "abcdefg":  # Six of these contexts fit in the cache.

@@ -48,6 +48,8 @@ class WorkloadProgram(msgspec.Struct, gc=False, omit_defaults=True):
     """Optional, and read from the first program of a file only."""
     cold_prefix_tokens: int = 0
     """The same as for a call, of `prefix` in the first call's model."""
+    session: Identifier | None = None
+    """A tenant's programs with one value are the turns of one conversation."""
 
     def get_call_prefix(self, call: WorkloadCall) -> tuple[PrefixPart, ...]:
         """Return the text with which the prompt of a `call` without a parent starts."""
@@ -62,8 +64,8 @@ class _CallHeader(msgspec.Struct, gc=False):
     model: str | None = None
 
 
-class _ProgramHeader(msgspec.Struct, gc=False):
-    """The fields of a skipped program that affect later programs."""
+class ProgramHeader(msgspec.Struct, gc=False):
+    """The fields that select a program, or that affect later programs."""
 
     program_id: str
     tenant: str
@@ -71,6 +73,7 @@ class _ProgramHeader(msgspec.Struct, gc=False):
     calls: list[_CallHeader]
     metadata: WorkloadMetadata | None = None
     cold_prefix_tokens: int = 0
+    session: Identifier | None = None
 
 
 class PrefixHistory:
@@ -80,7 +83,7 @@ class PrefixHistory:
         self._tokens_by_id: dict[str, int] = {}
         self._used_ids: defaultdict[str | None, set[str]] = defaultdict(set)
 
-    def add_program(self, program: WorkloadProgram | _ProgramHeader) -> None:
+    def add_program(self, program: WorkloadProgram | ProgramHeader) -> None:
         """Record the next `program` of the workload, and set its and its calls' cold tokens."""
         model = program.calls[0].model if program.calls else None
         program.cold_prefix_tokens = self._add_prefix(program.prefix, model)
@@ -110,7 +113,7 @@ class PrefixHistory:
 
 # Not strict, because other tools write a token count as 400.0 or "400".
 _decoder = msgspec.json.Decoder(WorkloadProgram, strict=False)
-_header_decoder = msgspec.json.Decoder(_ProgramHeader, strict=False)
+_header_decoder = msgspec.json.Decoder(ProgramHeader, strict=False)
 
 
 def _is_ancestor(call_id: str, call: WorkloadCall, earlier_calls: dict[str, WorkloadCall]) -> bool:
@@ -181,7 +184,7 @@ class ModelResolver:
         self._default_model = default_model
         self._engine_counts: dict[str, int] | None = None
 
-    def resolve_models(self, program: WorkloadProgram | _ProgramHeader) -> None:
+    def resolve_models(self, program: WorkloadProgram | ProgramHeader) -> None:
         if (counts := self._engine_counts) is None:
             counts = program.metadata.model_engine_counts if program.metadata else {}
             self._engine_counts = counts
@@ -198,12 +201,12 @@ class ModelResolver:
 
 def read_workload(
     path: Path,
-    is_selected: Callable[[str, str], bool] | None = None,
+    is_selected: Callable[[ProgramHeader], bool] | None = None,
     default_model: str | None = None,
 ) -> Iterator[WorkloadProgram]:
     """Yield the file's programs as a stream. A `ConfigError` names the line and the cause.
 
-    A program for which `is_selected(tenant, program_id)` is false is skipped without validation.
+    A program for which `is_selected` is false is skipped without validation.
     A call without a model gets `default_model`, or else the first of `model_engine_counts`.
     """
     validator, prefix_history = _FileValidator(), PrefixHistory()
@@ -212,7 +215,7 @@ def read_workload(
     def decode_program(line: bytes) -> WorkloadProgram | None:
         if is_selected is not None:
             header = _header_decoder.decode(line)
-            if not is_selected(header.tenant, header.program_id):
+            if not is_selected(header):
                 resolver.resolve_models(header)
                 prefix_history.add_program(header)
                 return None

@@ -26,6 +26,7 @@ from plas.cli.server_options import add_server_arguments, build_server_settings
 from plas.engine.clock import ModelClock
 from plas.engine.host.process import run_until_stopped
 from plas.engine.host.server import EngineHost
+from plas.engine.simulated.context_store import create_shared_store
 from plas.engine.simulated.engine import SimulatedEngine
 from plas.protocol.cost_model import ENGINE_PRESETS, HOST_TIER_PRESETS
 from plas.protocol.engines import SIMULATED_MODEL, EngineSpec
@@ -155,9 +156,10 @@ async def _run_host(config: ClusterConfig, arguments: argparse.Namespace) -> Non
             services.append(driver.run())
             config_handlers.append(driver.apply_config)
     else:
+        store = create_shared_store(HOST_TIER_PRESETS.get(arguments.engine_preset))
         for index in range(arguments.engines):
             spec = _build_spec(arguments, index, shard_count)
-            host.add_engine(SimulatedEngine(spec, config.policy, random.Random()))
+            host.add_engine(SimulatedEngine(spec, config.policy, random.Random(), None, store))
 
     def apply_config(reloaded: ClusterConfig) -> None:
         for handle_config in config_handlers:
@@ -176,8 +178,9 @@ async def _run_standalone(arguments: argparse.Namespace) -> None:
     host, first_port = arguments.standalone
     clock = ModelClock(arguments.time_scale or 1.0)
     engines, urls = [], []
+    store = create_shared_store(HOST_TIER_PRESETS.get(arguments.engine_preset))
     for index in range(arguments.engines):
-        engine = StandaloneEngine(_build_spec(arguments, index, 1), clock)
+        engine = StandaloneEngine(_build_spec(arguments, index, 1), clock, store)
         port = await engine.server.listen(join_address(host, first_port and first_port + index))
         engines.append(engine)
         urls.append(f"http://{join_address(host, port)}")

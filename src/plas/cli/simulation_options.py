@@ -13,7 +13,7 @@ from plas.bench.simulator.settings import (
 )
 from plas.cli import options
 from plas.deploy.policies import check_policy_settings
-from plas.protocol.cost_model import HOST_TIER_PRESETS, CostModel
+from plas.protocol.cost_model import CostModel
 from plas.runtime.config import ConfigError
 
 
@@ -35,12 +35,28 @@ def add_simulation_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="NAME=FACTOR",
         help="multiply one coefficient of the cost model that the policy sees; can be repeated",
     )
+    add_behavior_arguments(parser)
+
+
+def add_behavior_arguments(parser: argparse.ArgumentParser) -> None:
+    """Add the options that `apply_behavior_arguments` reads."""
     for option, description in (
         ("--stock-engines", "simulate stock vLLM servers behind the adapter, as with --server-url"),
         ("--no-finish", "like stock clients, never report the end of a program"),
         ("--drop-refused", "rejected programs leave instead of retrying"),
     ):
         parser.add_argument(option, action="store_true", help=description)
+
+
+def apply_behavior_arguments(
+    arguments: argparse.Namespace, settings: SimulationSettings
+) -> SimulationSettings:
+    return msgspec.structs.replace(
+        settings,
+        has_stock_engines=arguments.stock_engines,
+        sends_finish=not arguments.no_finish,
+        drops_refused=arguments.drop_refused,
+    )
 
 
 def _parse_cost_error(text: str) -> tuple[str, float]:
@@ -71,19 +87,15 @@ def build_simulation_settings(
     defaults = build_default_settings(
         metadata, engine_count, arguments.engine_preset, model_weights
     )
-    is_tiered = defaults.engine_preset in HOST_TIER_PRESETS
-    if arguments.stock_engines and (arguments.cost_error or is_tiered):
-        raise ConfigError("--stock-engines supports neither --cost-error nor a tiered preset")
+    if arguments.stock_engines and arguments.cost_error:
+        raise ConfigError("--stock-engines does not support --cost-error")
     if arguments.cost_error and defaults.model_engines:
         raise ConfigError("--cost-error requires a workload without metadata.model_engines")
     if speeds := arguments.engine_speeds:
         profiles = replace_profiles(defaults.model_engines, engine_speeds=speeds)
         defaults = msgspec.structs.replace(defaults, engine_speeds=speeds, model_engines=profiles)
     return msgspec.structs.replace(
-        defaults,
+        apply_behavior_arguments(arguments, defaults),
         policy=policy,
         policy_cost_model=_apply_cost_errors(defaults.cost_model, dict(arguments.cost_error)),
-        has_stock_engines=arguments.stock_engines,
-        sends_finish=not arguments.no_finish,
-        drops_refused=arguments.drop_refused,
     )

@@ -18,6 +18,7 @@ from plas.bench.simulator.settings import WorkloadSource, build_default_settings
 from plas.bench.simulator.sweep import SweepJob, run_sweep
 from plas.bench.workload import scan_workload
 from plas.cli import options
+from plas.cli.simulation_options import add_behavior_arguments, apply_behavior_arguments
 from plas.deploy.policies import POLICY_NAMES, check_policy_settings
 from plas.deploy.topology import count_usable_cores
 from plas.protocol.cost_model import ENGINE_PRESETS
@@ -79,9 +80,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         ("--workers", parse_int, "simulations to run in parallel (default: one per core)"),
     ):
         parser.add_argument(option, type=parse, metavar="N", help=description)
-    parser.add_argument(
-        "--drop-refused", action="store_true", help="rejected programs leave instead of retrying"
-    )
+    add_behavior_arguments(parser)
 
 
 def _iterate_sources(
@@ -133,10 +132,9 @@ def _build_jobs(arguments: argparse.Namespace) -> Iterator[SweepJob]:
             settings = msgspec.structs.replace(
                 build_default_settings(metadata, engine_count, preset, weights),
                 policy=policy,
-                drops_refused=arguments.drop_refused,
                 stops_when_scored=True,
             )
-            yield SweepJob(source, metadata, settings)
+            yield SweepJob(source, metadata, apply_behavior_arguments(arguments, settings))
 
 
 def run(arguments: argparse.Namespace) -> int:

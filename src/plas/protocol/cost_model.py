@@ -99,17 +99,31 @@ class HostTier(msgspec.Struct, frozen=True, gc=False):
     """Bandwidth of a load from the host of another engine."""
     loading_step_ratio: float = 1.0
     """Step time during a load over step time without one."""
+    is_shared: bool = False
+    """The engines' host memory and flash form one store, from which every load is remote."""
+    flash_tokens: int = 0
+    flash_bytes_per_s: float = 25e9
 
     def compute_load_s(self, token_count: int, *, is_remote: bool) -> float:
         """Return the duration of one load of `token_count` tokens on an idle link."""
         bytes_per_s = self.remote_bytes_per_s if is_remote else self.local_bytes_per_s
         return self.latency_s + token_count * self.token_bytes / bytes_per_s
 
+    def compute_flash_load_s(self, token_count: int) -> float:
+        return self.latency_s + token_count * self.token_bytes / self.flash_bytes_per_s
 
+
+_FLASH_TOKENS = 30 * 10**12 // HostTier().token_bytes
 HOST_TIER_PRESETS: dict[str, HostTier] = {
     "tiered-cache": HostTier(),
     "tiered-cache-slow": HostTier(
         local_bytes_per_s=25e9, remote_bytes_per_s=25e9, loading_step_ratio=1.1
+    ),
+    "shared-cache": HostTier(is_shared=True),
+    "shared-cache-slow": HostTier(is_shared=True, remote_bytes_per_s=25e9),
+    "shared-cache-ssd": HostTier(is_shared=True, flash_tokens=_FLASH_TOKENS),
+    "shared-cache-ssd-slow": HostTier(
+        is_shared=True, flash_tokens=_FLASH_TOKENS, remote_bytes_per_s=25e9
     ),
 }
 """The host tier of each engine preset that has one."""

@@ -14,12 +14,18 @@ from plas.bench.live.session import Answer, Message, Session, WrongAnswerError
 from plas.bench.workload import WorkloadCall, WorkloadProgram
 from plas.client import AsyncClient
 from plas.client.models import Output, Timing, Usage
+from plas.protocol.chat import TOOLS_ROLE, ChatMessage, build_message_segment
 from plas.protocol.engines import SIMULATED_MODEL
+from plas.protocol.segments import count_tokens
 
 CALL_ID_HEADER = "X-Call-Id"
-STOCK_ID_HEADERS = ("X-Session-Id",)
+SESSION_ID_HEADER = "X-Session-Id"
+STOCK_ID_HEADERS = (SESSION_ID_HEADER,)
 """Coding agents name their session, but neither a program nor a call."""
 PLAS_ID_HEADERS = (*STOCK_ID_HEADERS, "X-Program-Id", CALL_ID_HEADER)
+TOOLS = [{"type": "function", "function": {"name": "run"}}]
+TOOL_TOKENS = count_tokens(build_message_segment(ChatMessage(TOOLS_ROLE, TOOLS)))
+SUBAGENT_HEADER = "X-OpenAI-Subagent"
 
 
 class _Choice(msgspec.Struct):
@@ -75,7 +81,11 @@ class ChatSession(Session):
     """Sends the whole conversation with every call.
 
     `client` finishes the program, unless it is None. Each of `id_headers` carries the ID of the
-    program, except `X-Call-Id`, which carries that of the call.
+    call, of the session or else of the program.
+
+    With only a session ID, the gateway ends a turn at a reply that calls none of the request's
+    tools, unless a subagent has sent it. So a turn has `TOOLS`, and only its last call is no
+    subagent's. Real tool calls would change the outputs' lengths.
     """
 
     def __init__(
@@ -96,6 +106,10 @@ class ChatSession(Session):
         self._options: dict[str, object] = {"ignore_eos": True}
         if is_streaming:
             self._options |= {"stream": True, "stream_options": {"include_usage": True}}
+        self._is_turn = program.session is not None and id_headers == STOCK_ID_HEADERS
+        if self._is_turn:
+            self._options |= {"tools": TOOLS, "tool_choice": "none"}
+            self._tool_tokens = TOOL_TOKENS
         self._child_counts = Counter(call.parent for call in program.calls)
         # Encoded messages, shared among descendants and dropped after the last child.
         self._conversations: dict[str | None, list[msgspec.Raw]] = {}
@@ -107,8 +121,10 @@ class ChatSession(Session):
         request = {"model": call.model or SIMULATED_MODEL} | self._options
         request |= {"max_tokens": call.output_tokens, "messages": conversation}
         headers = {"X-Tenant-Id": self.program.tenant}
-        for name in self._id_headers:
-            headers[name] = call.call_id if name == CALL_ID_HEADER else self.program_id
+        ids = {CALL_ID_HEADER: call.call_id, SESSION_ID_HEADER: self.program.session}
+        headers |= {name: ids.get(name) or self.program_id for name in self._id_headers}
+        if self._is_turn and call is not self.program.calls[-1]:
+            headers[SUBAGENT_HEADER] = "replay"
 
         async def read_response(response: aiohttp.ClientResponse) -> Answer:
             if self._is_streaming:

@@ -105,6 +105,10 @@ class ReplayWorker:
         program_id = program.program_id
         if (program.tenant, program_id) in self.repeated_ids:
             program_id += f"@{program.tenant}"
+        if program.session is not None:
+            cluster = job.target.cluster
+            tenant_suffix = f"@{program.tenant}" if cluster and cluster.auth_enabled else ""
+            program.session += tenant_suffix + job.id_suffix
         session = self._driver.open_session(program, program_id + job.id_suffix)
         session.checks_token_counts = job.checks_token_counts
         self._live_program_count += 1

@@ -48,6 +48,7 @@ class Session(abc.ABC):
         self.program_id = program_id
         self.history = history
         self.checks_token_counts = True
+        self._tool_tokens = 0
         self._context_tokens: dict[str, int] = {}
         self._sequences: dict[str, int] = {}
 
@@ -103,7 +104,8 @@ class Session(abc.ABC):
     def _check_answer(self, call: WorkloadCall, answer: Answer) -> None:
         usage = answer.usage
         if call.parent is None:
-            context_tokens = sum(part.tokens for part in self.program.get_call_prefix(call))
+            prefix = self.program.get_call_prefix(call)
+            context_tokens = self._tool_tokens + sum(part.tokens for part in prefix)
         else:
             context_tokens = self._context_tokens[call.parent]
         prompt_tokens = context_tokens + call.new_tokens

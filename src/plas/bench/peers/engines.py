@@ -12,7 +12,7 @@ from plas.bench.peers.children import Child, fetch_list
 from plas.bench.simulated_vllm.server import build_server_command, write_server_files
 from plas.bench.simulated_vllm.settings import WorkerSettings
 from plas.deploy.topology import LOOPBACK, split_evenly
-from plas.protocol.cost_model import ENGINE_PRESETS
+from plas.protocol.cost_model import ENGINE_PRESETS, HOST_TIER_PRESETS
 from plas.runtime.children import PLAS_COMMAND
 from plas.runtime.ports import PortReservations
 
@@ -47,8 +47,11 @@ def deploy_engines(fleet: Fleet, log_directory: Path) -> Iterator[Engines]:
 
 def _start_standalone(stack: PortReservations, fleet: Fleet, log_directory: Path) -> Engines:
     hosts = []
-    for index in range(min(fleet.engine_host_count, fleet.engine_count)):
-        engine_count = split_evenly(fleet.engine_count, fleet.engine_host_count, index)
+    tier = HOST_TIER_PRESETS.get(fleet.engine_preset)
+    # Only the engines of one process share a store.
+    host_count = 1 if tier and tier.is_shared else fleet.engine_host_count
+    for index in range(min(host_count, fleet.engine_count)):
+        engine_count = split_evenly(fleet.engine_count, host_count, index)
         command = [*PLAS_COMMAND, "engine", f"--standalone={LOOPBACK}:0"]
         command += [f"--engines={engine_count}", f"--engine-preset={fleet.engine_preset}"]
         command += [f"--time-scale={fleet.time_scale}"]

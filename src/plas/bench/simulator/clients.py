@@ -8,8 +8,8 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from plas.bench.outcomes import ProgramOutcome, compute_program_cost, create_outcome
+from plas.bench.simulator.program_ids import PeriodicRenamer, ProgramRenamer, Session, SessionTurn
 from plas.bench.simulator.program_waits import ProgramWaits
-from plas.bench.simulator.renaming import ProgramRenamer
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.timeline import Sample
 from plas.bench.workload import PrefixPart, WorkloadCall, WorkloadProgram
@@ -58,8 +58,9 @@ class SimulatedClients:
         self._awaited_count = 0
         self._request_count = 0
         self._timers: list[tuple[float, int, _ProgramRun, WorkloadCall]] = []
-        self._submitted: dict[int, tuple[_ProgramRun, WorkloadCall, str, float]] = {}
-        """The program, call, submitted program ID and submission time of each open request."""
+        self._submitted: dict[int, tuple[_ProgramRun, WorkloadCall, Submit, float]] = {}
+        """The program, call, request and submission time of each open request."""
+        self._sessions: dict[tuple[str, str], Session] = {}
         self._read_next_program()
 
     def is_done(self) -> bool:
@@ -83,7 +84,8 @@ class SimulatedClients:
 
     def handle_result(self, reply: CallState, now: float) -> bool:
         """Return whether a request was sent."""
-        run, call, program_id, submitted_at = self._submitted.pop(reply.request_id)
+        run, call, request, submitted_at = self._submitted.pop(reply.request_id)
+        program_id = request.program_id
         result, outcome, sample = reply.call, run.outcome, self.sample
         if result.status == "failed":
             raise _build_call_error(run, call, result.error)
@@ -91,7 +93,7 @@ class SimulatedClients:
         outcome.record_call(
             call.new_tokens, result.prefill_tokens, timing.max_wait_s, timing.was_promoted
         )
-        self.program_waits.remove_call((outcome.tenant, program_id), call.call_id, now)
+        self.program_waits.remove_call((outcome.tenant, program_id), request.call_id, now)
         if outcome.call_latencies_s is not None:
             outcome.call_latencies_s.append(now - submitted_at)
         if run.renamer is not None:
@@ -113,10 +115,10 @@ class SimulatedClients:
         return self._settings.sends_finish
 
     def handle_error(self, error: Error, now: float) -> None:
-        run, call, program_id, _ = self._submitted.pop(error.request_id)
+        run, call, request, _ = self._submitted.pop(error.request_id)
         if error.code != "program_rejected" and not error.retry_after_s:
             raise _build_call_error(run, call, error.message)
-        self.program_waits.remove_call((run.outcome.tenant, program_id), call.call_id, now)
+        self.program_waits.remove_call((request.tenant, request.program_id), request.call_id, now)
         run.outcome.refusal_count += 1
         self.sample.refusal_count += 1
         if self._settings.drops_refused and error.code == "program_rejected":
@@ -128,9 +130,9 @@ class SimulatedClients:
 
     def end_run(self, get_wait_s: Callable[[str, str, str], float]) -> None:
         """Count the waits of open calls, by tenant, program and call, and the unread programs."""
-        for run, call, program_id, _ in self._submitted.values():
+        for run, _, request, _ in self._submitted.values():
             outcome = run.outcome
-            wait_s = get_wait_s(outcome.tenant, program_id, call.call_id)
+            wait_s = get_wait_s(request.tenant, request.program_id, request.call_id)
             outcome.max_wait_s = max(outcome.max_wait_s, wait_s)
         while self._next_program is not None and self._is_awaited(self._next_arrival_s):
             self.outcomes.append(self._create_run(self._next_program).outcome)
@@ -155,10 +157,13 @@ class SimulatedClients:
         self.sample.arrival_count += 1
         self.sample.offered_service_s += outcome.service_s
         self._awaited_count += self._is_awaited(program.arrival_s)
+        if (name := self._settings.get_session(program)) is not None:
+            session = self._sessions.setdefault((program.tenant, name), Session(name))
+            run.renamer = SessionTurn(program, session)
         if program.tenant == self._settings.probe_tenant:
             outcome.call_latencies_s = []
             if calls_per_program_id := self._settings.calls_per_program_id:
-                run.renamer = ProgramRenamer(program, calls_per_program_id)
+                run.renamer = PeriodicRenamer(program, calls_per_program_id)
         for call in program.calls:
             for dependency_id in call.depends_on:
                 run.dependents.setdefault(dependency_id, []).append(call)
@@ -199,7 +204,7 @@ class SimulatedClients:
         )
         if run.renamer is not None:
             run.renamer.rename_request(request)
-        self._submitted[request_id] = (run, call, request.program_id, now)
+        self._submitted[request_id] = (run, call, request, now)
         self.program_waits.add_call((program.tenant, request.program_id), run.outcome, now)
         self._send_request(CLIENT_PEER, request, now)
 

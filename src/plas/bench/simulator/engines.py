@@ -9,10 +9,12 @@ from operator import attrgetter
 
 import msgspec
 
+from plas.bench.metadata import EngineProfile
 from plas.bench.simulator.settings import EngineFailure, SimulationSettings
 from plas.bench.simulator.stock_engine import StockEngine
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S
 from plas.engine.host.group import EngineGroup
+from plas.engine.simulated.context_store import create_shared_store
 from plas.engine.simulated.engine import SimulatedEngine
 from plas.engine.simulated.sequence import Sequence
 from plas.protocol.cost_model import ENGINE_PRESETS, HOST_TIER_PRESETS, MAX_NUM_SEQS
@@ -43,7 +45,10 @@ class Autoscaler:
 
 
 class _ModelEngines:
-    def __init__(self) -> None:
+    def __init__(self, profile: EngineProfile, default_preset: str) -> None:
+        self.profile = profile
+        self.preset = profile.engine_preset or default_preset
+        self.shared_store = create_shared_store(HOST_TIER_PRESETS.get(self.preset))
         self.created_count = 0
         self.autoscaler = Autoscaler()
         self.ready_times: deque[float] = deque()
@@ -61,8 +66,13 @@ class ShardEngines:
         self._settings = settings
         self._on_wait_end = on_wait_end
         counts = settings.count_model_engines(group.shard, settings.shard_count)
-        self._models = {model: _ModelEngines() for model in counts}
+        self._models = {
+            model: _ModelEngines(settings.get_engine_profile(model), settings.engine_preset)
+            for model in counts
+        }
         self._specs: dict[int, EngineSpec] = {}
+        self._running: set[int] = set()
+        """The indexes of the engines that are part of their model's store."""
         self._failures = deque(sorted(settings.engine_failures, key=attrgetter("start_s")))
         self._restarts: list[tuple[float, int]] = []
         """A heap of the restart time and the index of each failed engine."""
@@ -89,6 +99,10 @@ class ShardEngines:
             self._start_engine(self._specs[heapq.heappop(self._restarts)[1]], now)
         while self._failures and self._failures[0].start_s <= now:
             self._fail_engines(self._failures.popleft(), now)
+        for index in sorted(self._running - self._group.engines.keys()):
+            self._running.remove(index)
+            if (store := self._models[self._specs[index].model].shared_store) is not None:
+                store.remove_engine()
         self._group.flush(now)
 
     def follow_demand(self, model: str, desired_count: float, start_s: float, now: float) -> None:
@@ -117,9 +131,8 @@ class ShardEngines:
 
     def _add_engine(self, model: str, now: float) -> None:
         settings, engines = self._settings, self._models[model]
-        profile = settings.get_engine_profile(model)
+        profile, preset = engines.profile, engines.preset
         speeds = profile.engine_speeds or (1.0,)
-        preset = profile.engine_preset or settings.engine_preset
         index = self._group.shard + len(self._specs) * settings.shard_count
         self._specs[index] = spec = EngineSpec(
             index,
@@ -138,9 +151,13 @@ class ShardEngines:
         settings, rng = self._settings, random.Random(true_spec.engine)
         cost_model = settings.policy_cost_model or true_spec.cost_model
         spec = msgspec.structs.replace(true_spec, cost_model=cost_model)
+        self._running.add(spec.engine)
+        store = self._models[spec.model].shared_store
         if settings.has_stock_engines:
-            self._group.add_engine(StockEngine(spec, settings.policy, settings.limits, rng), now)
+            self._group.add_engine(
+                StockEngine(spec, settings.policy, settings.limits, rng, store), now
+            )
         else:
-            engine = SimulatedEngine(spec, settings.policy, rng, true_spec.cost_model)
+            engine = SimulatedEngine(spec, settings.policy, rng, true_spec.cost_model, store)
             engine.scheduler.on_wait_end = self._on_wait_end
             self._group.add_engine(engine, now)

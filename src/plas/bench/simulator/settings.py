@@ -9,7 +9,8 @@ import msgspec
 from plas.bench.metadata import EngineProfile, ScoringWindow, WorkloadMetadata, divide_engines
 from plas.bench.outcomes import ModelService
 from plas.bench.scenarios.generator import GeneratedWorkload
-from plas.bench.workload import WorkloadProgram, WorkloadSummary, read_workload
+from plas.bench.simulator.program_ids import derive_session_root
+from plas.bench.workload import ProgramHeader, WorkloadProgram, WorkloadSummary, read_workload
 from plas.protocol.cost_model import DEFAULT_COST_MODEL, MAX_NUM_SEQS, CostModel
 from plas.protocol.engines import SIMULATED_MODEL
 from plas.protocol.routing import choose_shard_count, locate_program
@@ -80,6 +81,10 @@ class SimulationSettings(msgspec.Struct, frozen=True, kw_only=True):
             self.engine_preset,
         )
 
+    def get_session(self, program: WorkloadProgram | ProgramHeader) -> str | None:
+        """A client that finishes its program names it, and the gateway then ignores the session."""
+        return None if self.sends_finish else program.session
+
     def resize_fleet(self, engine_count: int, shard_count: int | None = None) -> Self:
         """Simulated shards share no engine, so there are at most as many as a model has engines."""
         settings = msgspec.structs.replace(self, engine_count=engine_count)
@@ -138,12 +143,13 @@ WorkloadSource = Path | GeneratedWorkload
 
 
 def iterate_shard_programs(
-    source: WorkloadSource, shard: int, shard_count: int
+    source: WorkloadSource, settings: SimulationSettings, shard: int
 ) -> Iterator[WorkloadProgram]:
-    def is_in_shard(tenant: str, program_id: str) -> bool:
-        return locate_program(tenant, program_id, 1, shard_count)[1] == shard
+    def is_in_shard(program: WorkloadProgram | ProgramHeader) -> bool:
+        session = settings.get_session(program)
+        root = program.program_id if session is None else derive_session_root(session)
+        return locate_program(program.tenant, root, 1, settings.shard_count)[1] == shard
 
     if isinstance(source, Path):
         return read_workload(source, is_in_shard)
-    programs = source.generate_programs()
-    return (program for program in programs if is_in_shard(program.tenant, program.program_id))
+    return filter(is_in_shard, source.generate_programs())

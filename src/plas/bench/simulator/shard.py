@@ -51,7 +51,7 @@ class ShardSimulation:
             entries = (ModelEntry(name, accepts_any_name=False) for name in settings.model_weights)
             self.shard.apply_model_table(ModelTable(1, tuple(entries)), 0.0)
         self.group = EngineGroup(index, "host", 1, TIME_SCALE, self._receive_from_host)
-        programs = iterate_shard_programs(source, index, settings.shard_count)
+        programs = iterate_shard_programs(source, settings, index)
         self._clients = SimulatedClients(programs, settings, self.shard.handle_request)
         self.outcomes = self._clients.outcomes
         """Of the programs that have arrived so far."""

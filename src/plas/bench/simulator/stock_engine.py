@@ -5,13 +5,15 @@ import random
 
 import msgspec
 
-from plas.bench.standalone.server import UNLIMITED_CEILING_US, RequestPriorityPolicy
+from plas.bench.standalone.kv_events import KvEventLog
+from plas.bench.standalone.server import UNLIMITED_CEILING_US, create_stock_server
+from plas.engine.adapter.cache_model import build_session_id
 from plas.engine.adapter.chunks import Choice, Chunk, Delta, Usage
 from plas.engine.adapter.conversation import Conversation
 from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.requests import Request
 from plas.engine.adapter.server_info import ServerInfo
-from plas.engine.simulated.engine import SimulatedEngine
+from plas.engine.simulated.context_store import ContextStore
 from plas.protocol.engines import Abort, Dispatch, EngineSpec, Finished, Progress
 from plas.protocol.settings import Limits, PolicySettings
 
@@ -23,15 +25,20 @@ class StockEngine(ServerEngine):
     """An `Engine` that is its own `Server`. `spec` describes the server, which it measures."""
 
     def __init__(
-        self, spec: EngineSpec, settings: PolicySettings, limits: Limits, rng: random.Random
+        self,
+        spec: EngineSpec,
+        settings: PolicySettings,
+        limits: Limits,
+        rng: random.Random,
+        shared_store: ContextStore | None = None,
     ) -> None:
         info = ServerInfo(kind="vllm", model=spec.model, cache_tokens=spec.cache_tokens)
         default_spec = EngineSpec(spec.engine, spec.name, spec.cache_tokens, model=spec.model)
         super().__init__(default_spec, info, self, settings=settings, limits=limits)
         self.spec.is_server = False  # A simulation has no prompt text for the shard to read.
-        server_settings = PolicySettings(name="fcfs")
-        self._backend = SimulatedEngine(spec, server_settings, rng)
-        self._backend.scheduler.policy = RequestPriorityPolicy(spec, server_settings)
+        self._backend = create_stock_server(spec, rng, shared_store)
+        # The adapter's model of LRU eviction is exact for a device cache, so that needs no events.
+        self._event_log = KvEventLog(self._backend) if spec.host_tier else None
         self._loading: dict[int, Dispatch] = {}
         self._sent: dict[int, Dispatch] = {}
         self._next_chunk_at = self._now = 0.0
@@ -69,6 +76,9 @@ class StockEngine(ServerEngine):
             conversation = Conversation(max_prompt_tokens=dispatch.prompt_tokens)
             self.accept_conversation(attempt_id, conversation, now)
         self._deliver_output(now)
+        if (log := self._event_log) is not None and log.events:
+            events, log.events = log.events, []
+            self.accept_kv_events(events, now)
         self._is_delivering = False
         super().advance(now)
         has_stream = any(command.is_streaming for command in self._sent.values())
@@ -105,6 +115,10 @@ class StockEngine(ServerEngine):
             self.fail_request(attempt_id, "none", now)
             self.end_attempt(attempt_id, "failed", report.finish_reason, now, status=400)
             return
+        if self._event_log is not None:
+            dispatch = self._sent[attempt_id]
+            session_id = build_session_id(dispatch.tenant, dispatch.program_id)
+            self._event_log.record_completion(dispatch.prompt + report.output_segment, session_id)
         text = report.text[len(self._attempts[attempt_id].output.completion.text) :]
         self.accept_chunk(
             attempt_id, Chunk([Choice(Delta(text), report.finish_reason)], usage), now

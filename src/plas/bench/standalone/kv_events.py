@@ -1,63 +1,108 @@
-"""Publishes the changes of a simulated prefix cache in the format of vLLM's KV events."""
+"""Describes the changes of a simulated engine's caches as vLLM's KV events, and publishes them."""
 
+import functools
 import itertools
 import time
+from collections.abc import Iterator
 
 import msgspec
 import zmq
 from xxhash import xxh3_64_intdigest
 
 from plas.deploy.topology import LOOPBACK
-from plas.protocol.segments import SEGMENT_BYTES, list_token_counts
+from plas.engine.adapter.kv_events import HOST_MEDIUM, BlockRemoved, BlockStored, KvEvent
+from plas.engine.simulated.engine import SimulatedEngine
+from plas.protocol.segments import SEGMENT_BYTES, count_tokens
+
+BLOCK_TOKENS = 256
+DEVICE_MEDIUM = "GPU"
+
+
+def _iterate_blocks(context: bytes, start_tokens: int, end_tokens: int) -> Iterator[range]:
+    """Yield the hashes of the blocks that end in that range of tokens, by message, last first.
+
+    The simulated cache has no token IDs, so a hash is that of the messages up to the block's end,
+    plus its index.
+    """
+    message_start = count_tokens(context)
+    for length in range(len(context), 0, -SEGMENT_BYTES):
+        message_end = message_start
+        message_start -= count_tokens(context[length - SEGMENT_BYTES : length])
+        first_index = max(message_start, start_tokens) // BLOCK_TOKENS
+        end_index = min(message_end, end_tokens) // BLOCK_TOKENS
+        if first_index < end_index:
+            base = xxh3_64_intdigest(context[:length]) >> 1
+            yield range(base + first_index, base + end_index)
+        if message_start <= start_tokens:
+            return
+
+
+@functools.lru_cache(maxsize=1)  # Each engine of a shared store asks for the same blocks.
+def _hash_blocks(context: bytes, start_tokens: int, end_tokens: int) -> frozenset[int]:
+    return frozenset().union(*_iterate_blocks(context, start_tokens, end_tokens))
+
+
+class KvEventLog:
+    """Like vLLM's offloading, an engine reports the blocks in host memory that it has written."""
+
+    def __init__(self, engine: SimulatedEngine) -> None:
+        self.events: list[KvEvent] = []
+        """The owner empties this list."""
+        self._stored_hashes: dict[str, set[int]] = {DEVICE_MEDIUM: set()}
+        engine.scheduler.cache.on_evict = functools.partial(self._record_eviction, DEVICE_MEDIUM)
+        if (loader := engine.scheduler.loader) is not None:
+            self._stored_hashes[HOST_MEDIUM] = set()
+            loader.store.observe_evictions(functools.partial(self._record_eviction, HOST_MEDIUM))
+
+    def record_prefill(self, prompt: bytes, session_id: str | None) -> None:
+        self._record_store(DEVICE_MEDIUM, prompt, session_id)
+
+    def record_completion(self, context: bytes, session_id: str | None) -> None:
+        self._record_store(DEVICE_MEDIUM, context, session_id)
+        if HOST_MEDIUM in self._stored_hashes:
+            self._record_store(HOST_MEDIUM, context, None)
+
+    def _record_store(self, medium: str, context: bytes, session_id: str | None) -> None:
+        """Add an event for the whole blocks of the computed `context` that are not stored yet."""
+        stored_hashes, parent_hash = self._stored_hashes[medium], None
+        new_hashes: list[int] = []
+        for hashes in _iterate_blocks(context, 0, count_tokens(context)):
+            new_hashes += itertools.takewhile(lambda item: item not in stored_hashes, hashes[::-1])
+            if hashes[0] in stored_hashes:
+                parent_hash = max(stored_hashes.intersection(hashes))
+                break
+        if new_hashes:
+            stored_hashes.update(new_hashes)
+            self.events.append(
+                BlockStored(
+                    [*reversed(new_hashes)],
+                    BLOCK_TOKENS,
+                    medium,
+                    session_id=session_id,
+                    parent_block_hash=parent_hash,
+                )
+            )
+
+    def _record_eviction(
+        self, medium: str, context: bytes, start_tokens: int, end_tokens: int
+    ) -> None:
+        stored_hashes = self._stored_hashes[medium]
+        if hashes := stored_hashes & _hash_blocks(context, start_tokens, end_tokens):
+            stored_hashes -= hashes
+            self.events.append(BlockRemoved([*hashes], medium))
 
 
 class KvEventPublisher:
-    """The simulated cache has no token IDs, so each message of a context is one block."""
-
     def __init__(self) -> None:
         self._socket: zmq.Socket[bytes] = zmq.Context.instance().socket(zmq.PUB)
         port: int = self._socket.bind_to_random_port(f"tcp://{LOOPBACK}")
         self.endpoint = f"tcp://{LOOPBACK}:{port}"
         self._batch_numbers = itertools.count()
-        self._events: list[dict[str, object]] = []
-        self._stored_hashes: set[int] = set()
 
     def close(self) -> None:
         self._socket.close(linger=0)
 
-    def record_store(self, context: bytes, session_id: str | None) -> None:
-        """Add an event for the messages of the computed `context` that are not stored yet."""
-        new_hashes: list[int] = []
-        parent_hash = None
-        for end in range(len(context), 0, -SEGMENT_BYTES):
-            block_hash = xxh3_64_intdigest(context[:end])
-            if block_hash in self._stored_hashes:
-                parent_hash = block_hash
-                break
-            new_hashes.append(block_hash)
-        self._stored_hashes.update(new_hashes)
-        self._add_event(
-            "BlockStored", new_hashes[::-1], parent_block_hash=parent_hash, session_id=session_id
-        )
-
-    def record_eviction(self, context: bytes, start_tokens: int, end_tokens: int) -> None:
-        """Add an event for the messages of `context` that lose their last token."""
-        message_ends = itertools.accumulate(list_token_counts(context))
-        hashes = {
-            xxh3_64_intdigest(context[: count * SEGMENT_BYTES])
-            for count, message_end in enumerate(message_ends, 1)
-            if start_tokens < message_end <= end_tokens
-        }
-        self._add_event("BlockRemoved", list(hashes & self._stored_hashes))
-        self._stored_hashes -= hashes
-
-    def publish_events(self) -> None:
-        if self._events:
-            payload = msgspec.msgpack.encode((time.time(), self._events, 0))
+    def publish_events(self, events: list[KvEvent]) -> None:
+        if events:
+            payload = msgspec.msgpack.encode((time.time(), events, 0))
             self._socket.send_multipart((b"", next(self._batch_numbers).to_bytes(8), payload))
-            self._events.clear()
-
-    def _add_event(self, event_type: str, block_hashes: list[int], **fields: object) -> None:
-        if block_hashes:
-            event = {"type": event_type, "block_hashes": block_hashes, "medium": "GPU", **fields}
-            self._events.append(event)

@@ -8,9 +8,10 @@ from functools import partial
 import msgspec
 
 from plas.bench.standalone.completions import Completion, CompletionBody
-from plas.bench.standalone.kv_events import KvEventPublisher
+from plas.bench.standalone.kv_events import KvEventLog, KvEventPublisher
 from plas.engine.clock import STREAM_INTERVAL_S, Alarm, ModelClock
 from plas.engine.simulated.batch import Batch
+from plas.engine.simulated.context_store import ContextStore
 from plas.engine.simulated.engine import SimulatedEngine
 from plas.engine.simulated.policies.fcfs import FcfsPolicy
 from plas.engine.simulated.sequence import Sequence
@@ -46,13 +47,22 @@ class RequestPriorityPolicy(FcfsPolicy):
         return super().plan_prefill(prefilling, batch, now)
 
 
+def create_stock_server(
+    spec: EngineSpec, rng: random.Random, shared_store: ContextStore | None
+) -> SimulatedEngine:
+    settings = PolicySettings(name="fcfs")
+    engine = SimulatedEngine(spec, settings, rng, shared_store=shared_store)
+    engine.scheduler.policy = RequestPriorityPolicy(spec, settings)
+    return engine
+
+
 class StandaloneEngine:
     """Runs requests by priority and then by arrival, and evicts the least recently used context."""
 
-    def __init__(self, spec: EngineSpec, clock: ModelClock) -> None:
-        settings = PolicySettings(name="fcfs")
-        self._engine = SimulatedEngine(spec, settings, random.Random())
-        self._engine.scheduler.policy = RequestPriorityPolicy(spec, settings)
+    def __init__(
+        self, spec: EngineSpec, clock: ModelClock, shared_store: ContextStore | None = None
+    ) -> None:
+        self._engine = create_stock_server(spec, random.Random(), shared_store)
         self._context_tokens = min(
             spec.context_tokens or Limits().context_tokens, spec.cache_tokens
         )
@@ -65,7 +75,7 @@ class StandaloneEngine:
         """The attempt IDs of the streams that await their first token."""
         self._counters = {"prompt_tokens": 0, "prompt_tokens_cached": 0, "generation_tokens": 0}
         self.publisher = KvEventPublisher()
-        self._engine.scheduler.cache.on_evict = self.publisher.record_eviction
+        self._event_log = KvEventLog(self._engine)
         model = {"id": spec.model, "owned_by": "vllm", "max_model_len": self._context_tokens}
         documents = {
             "/health": {},
@@ -169,7 +179,8 @@ class StandaloneEngine:
             elif isinstance(report, Finished):
                 self._deliver_result(self._completions.pop(report.attempt_id), report)
         self._engine.reports.clear()
-        self.publisher.publish_events()
+        self.publisher.publish_events(self._event_log.events)
+        self._event_log.events.clear()
         self._alarm.bring_forward(self._engine.next_event_at)
 
     def _deliver_progress(self, completion: Completion, report: Progress) -> None:
@@ -177,7 +188,7 @@ class StandaloneEngine:
         completion.unsent_text += report.text
         if report.text and report.attempt_id in self._unstarted_streams:
             self._unstarted_streams.remove(report.attempt_id)
-            self.publisher.record_store(completion.dispatch.prompt, completion.session_id)
+            self._event_log.record_prefill(completion.dispatch.prompt, completion.session_id)
             completion.send_text()
 
     def _deliver_result(self, completion: Completion, report: Finished) -> None:
@@ -185,7 +196,8 @@ class StandaloneEngine:
         if report.outcome == "aborted":
             return
         dispatch = completion.dispatch
-        self.publisher.record_store(dispatch.prompt + report.output_segment, completion.session_id)
+        context = dispatch.prompt + report.output_segment
+        self._event_log.record_completion(context, completion.session_id)
         self._counters["prompt_tokens"] += dispatch.prompt_tokens + dispatch.resumed_tokens
         self._counters["prompt_tokens_cached"] += report.cached_tokens
         self._counters["generation_tokens"] += report.decode_tokens

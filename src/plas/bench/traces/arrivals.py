@@ -43,7 +43,11 @@ def copy_program(program: WorkloadProgram, suffix: str) -> WorkloadProgram:
     def copy_part(part: PrefixPart) -> PrefixPart:
         return PrefixPart(part.id + suffix, part.tokens) if "/" in part.id else part
 
-    return replace(replace_prefix_parts(program, copy_part), program_id=program.program_id + suffix)
+    return replace(
+        replace_prefix_parts(program, copy_part),
+        program_id=program.program_id + suffix,
+        session=program.session and program.session + suffix,
+    )
 
 
 def repeat_conversations(

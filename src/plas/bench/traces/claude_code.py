@@ -156,7 +156,9 @@ class TraceConverter:
             prefix = self._build_prefix(requests[0])
             calls = [self._convert_request(item, requests[0], prefix) for item in requests]
             trace_id = self._trace.id
-            yield WorkloadProgram(f"{trace_id}-{index}", trace_id, arrival_s, prefix, calls)
+            yield WorkloadProgram(
+                f"{trace_id}-{index}", trace_id, arrival_s, prefix, calls, session=trace_id
+            )
 
     def _find_roots(self, previous: list[_Request], requests: list[_Request]) -> None:
         """Set the parents of one turn's `requests`, and the prefix lengths of its roots."""

@@ -6,6 +6,8 @@ from collections.abc import Iterable, Iterator
 
 from plas.bench.traces.shared_text import Overlap, build_call_prefixes
 from plas.bench.workload import PrefixPart, WorkloadCall, WorkloadProgram
+from plas.gateway.identifiers import DERIVED_ID_PREFIX
+from plas.protocol.call_keys import get_root
 from plas.protocol.segments import SEGMENT_BYTES, list_token_counts
 from plas.protocol.statistics import RecordedCall
 
@@ -87,6 +89,17 @@ def _convert_calls(
     return converted_calls
 
 
+def _name_sessions(programs: list[list[RecordedCall]]) -> list[str | None]:
+    """The turns of a session share a root. A derived root only means an equal opening."""
+    roots = [(calls[0].tenant, get_root(calls[0].program_id)) for calls in programs]
+    names = {
+        root: f"s{number}"
+        for number, (root, count) in enumerate(Counter(roots).items())
+        if count > 1 and not root[1].startswith(DERIVED_ID_PREFIX)
+    }
+    return [names.get(root) for root in roots]
+
+
 def convert_recording(recorded_calls: Iterable[RecordedCall]) -> Iterator[WorkloadProgram]:
     """Yield the programs in the order of their arrival, with new program, call and prefix IDs.
 
@@ -107,6 +120,7 @@ def convert_recording(recorded_calls: Iterable[RecordedCall]) -> Iterator[Worklo
         for number, (prefix, count) in enumerate(prefix_counts.items())
         if count > 1 and list_token_counts(prefix)[-1]
     }
+    sessions = _name_sessions(programs)
     for number, (calls, prefixes) in enumerate(zip(programs, program_prefixes, strict=True)):
         parts = [shared_parts[prefix] for prefix in prefixes if prefix in shared_parts]
         # Segment lengths are estimates, which can exceed a real server's count of a whole prompt.
@@ -118,4 +132,5 @@ def convert_recording(recorded_calls: Iterable[RecordedCall]) -> Iterator[Worklo
             arrival_s=round(calls[0].submitted_at - programs[0][0].submitted_at, 3),
             prefix=tuple(parts),
             calls=_convert_calls(calls, f"p{number}", tuple(parts), len(models) > 1),
+            session=sessions[number],
         )

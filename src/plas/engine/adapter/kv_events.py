@@ -25,6 +25,7 @@ class BlockStored(_Event):
     group_idx: int | None = None
     kv_cache_spec_kind: str | None = None
     session_id: str | None = None
+    parent_block_hash: BlockHash | None = None
 
 
 class BlockRemoved(_Event):

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from operator import attrgetter
 
 from plas.engine.simulated.batch import Batch
+from plas.engine.simulated.context_store import ContextStore
 from plas.engine.simulated.host_tier import ContextLoader
 from plas.engine.simulated.policies.fcfs import FcfsPolicy
 from plas.engine.simulated.prefix_cache import Node, Owner, PrefixCache
@@ -30,13 +31,15 @@ class BatchScheduler:
         policy: FcfsPolicy,
         grant_margin_ps: int,
         request_grant: Callable[[Sequence, int, float], None],
+        shared_store: ContextStore | None = None,
     ) -> None:
         self.capacity_tokens = spec.cache_tokens
         self.policy = policy
         self.cache = PrefixCache()
-        self.loader = (
-            ContextLoader(spec.host_tier, spec.cost_model, self.cache) if spec.host_tier else None
-        )
+        self.loader: ContextLoader | None = None
+        if spec.host_tier is not None:
+            store = shared_store or ContextStore(spec.host_tier)
+            self.loader = ContextLoader(store, spec.cost_model, self.cache)
         self.batch = Batch(spec.cost_model, spec.speed)
         self.waiting: list[Sequence] = []
         self.running: list[Sequence] = []
@@ -224,7 +227,7 @@ class BatchScheduler:
         if self.loader is not None:
             if sequence.is_loading:
                 self.loader.remove_sequence(sequence)
-            self.loader.host_cache.store_context(sequence.node, sequence.owner, now)
+            self.loader.store.store_context(sequence.node, sequence.owner, now)
         self.running.remove(sequence)
         self.running_prompt_tokens -= sequence.dispatch.prompt_tokens
         self.cache.unpin(sequence.node, self.policy.get_eviction_key(sequence, is_final, now))

@@ -11,6 +11,7 @@ from typing import Literal
 import msgspec
 
 from plas.engine.simulated.batch_scheduler import BatchScheduler
+from plas.engine.simulated.context_store import ContextStore
 from plas.engine.simulated.policies.registry import ENGINE_POLICIES
 from plas.engine.simulated.prefix_cache import EVICT_FIRST
 from plas.engine.simulated.sequence import Sequence, create_sequence
@@ -51,6 +52,7 @@ class SimulatedEngine:
         settings: PolicySettings,
         rng: random.Random,
         actual_cost_model: CostModel | None = None,
+        shared_store: ContextStore | None = None,
     ) -> None:
         self.spec = spec
         self.reports: list[EngineReport] = []
@@ -61,7 +63,7 @@ class SimulatedEngine:
         grant_margin_ps = settings.grant_us * PS_PER_US // GRANT_MARGIN_DIVISOR
         actual_spec = msgspec.structs.replace(spec, cost_model=actual_cost_model or spec.cost_model)
         self.scheduler = BatchScheduler(
-            actual_spec, self.policy, grant_margin_ps, self._request_grant
+            actual_spec, self.policy, grant_margin_ps, self._request_grant, shared_store
         )
         self._batch = self.scheduler.batch
         self._rng = rng
@@ -85,7 +87,7 @@ class SimulatedEngine:
             owner = (command.tenant, command.program_id)
             self.scheduler.cache.set_eviction_key(owner, EVICT_FIRST, command.kept_prompt)
             if command.frees_host and (loader := self.scheduler.loader) is not None:
-                loader.host_cache.set_eviction_key(owner, EVICT_FIRST, command.kept_prompt)
+                loader.store.memory.set_eviction_key(owner, EVICT_FIRST, command.kept_prompt)
         elif isinstance(command, OfferContext):
             self._offer_context(command)
         elif isinstance(command, ReturnCalls):
@@ -231,11 +233,10 @@ class SimulatedEngine:
 
     def _offer_context(self, command: OfferContext) -> None:
         """Report the cached part of `command.prompt`. Its copies here become redundant."""
-        caches = [self.scheduler.cache]
-        if self.scheduler.loader is not None:
-            caches.append(self.scheduler.loader.host_cache)
+        device, loader = self.scheduler.cache, self.scheduler.loader
+        caches = [device, loader.store.memory] if loader else [device]
         token_count = max(cache.match_prefix(command.prompt)[0] for cache in caches)
-        for cache in caches:
+        for cache in [device] if loader and loader.store.tier.is_shared else caches:
             cache.release_path(command.prompt)
         self.reports.append(ContextOffered(self.spec.engine, command.attempt_id, token_count))
 

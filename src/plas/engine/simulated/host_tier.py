@@ -1,31 +1,17 @@
-"""An engine's KV cache in host memory, and the link that loads contexts into its device cache."""
+"""The link that loads contexts from host memory or flash into an engine's device cache."""
 
 import math
 from operator import attrgetter
 
 import msgspec
 
-from plas.engine.simulated.prefix_cache import Node, Owner, PrefixCache
+from plas.engine.simulated.context_store import ContextStore
+from plas.engine.simulated.prefix_cache import PrefixCache
 from plas.engine.simulated.sequence import Sequence
-from plas.protocol.cost_model import PS_PER_S, CostModel, HostTier
+from plas.protocol.cost_model import PS_PER_S, CostModel
 from plas.protocol.engines import TRANSFER_TIMEOUT_S
 
 _get_rank = attrgetter("rank")
-
-
-class HostCache(PrefixCache):
-    """A write-through copy of the device cache, with LRU eviction."""
-
-    def __init__(self, capacity_tokens: int) -> None:
-        super().__init__()
-        self._capacity_tokens = capacity_tokens
-
-    def store_context(self, device_node: Node, owner: Owner, now: float) -> None:
-        """Copy the computed part of the pinned path that ends at `device_node`."""
-        node = self.pin(device_node.build_prefix(), device_node.end_tokens, owner)
-        self.fill(node, self.find_frontier(device_node).cached_end)
-        self.unpin(node, now)
-        self.evict(self.used_tokens - self._capacity_tokens)
 
 
 class _Load(msgspec.Struct, gc=False):
@@ -37,11 +23,14 @@ class _Load(msgspec.Struct, gc=False):
 class ContextLoader:
     """Loads the contexts of running sequences one at a time, in rank order, beside the steps."""
 
-    def __init__(self, tier: HostTier, cost_model: CostModel, device_cache: PrefixCache) -> None:
-        self.host_cache = HostCache(tier.cache_tokens)
+    def __init__(
+        self, store: ContextStore, cost_model: CostModel, device_cache: PrefixCache
+    ) -> None:
+        self.store = store
+        store.add_engine()
         self.next_event_at = math.inf
         """When `advance` is next due."""
-        self._tier = tier
+        self._tier = store.tier
         self._cost_model = cost_model
         self._device_cache = device_cache
         self._ready_at: dict[Sequence, float] = {}
@@ -111,12 +100,16 @@ class ContextLoader:
         if remote_tokens is None:
             has_timed_out = now >= sequence.arrived_at + TRANSFER_TIMEOUT_S
             remote_tokens = 0 if has_timed_out else sequence.dispatch.transfer_tokens
-        local_tokens = self.host_cache.match_prefix(sequence.dispatch.prompt)[0]
+        loads = [
+            (*load, False) for load in self.store.list_loads(sequence.dispatch.prompt, position)
+        ]
+        if remote_tokens > position:
+            load_s = self._tier.compute_load_s(remote_tokens - position, is_remote=True)
+            loads.append((remote_tokens, load_s, True))
         best_plan, best_saving_s = (0, 0.0, False), 0.0
-        for end_tokens, is_remote in ((local_tokens, False), (remote_tokens, True)):
-            if (token_count := end_tokens - position) > 0:
-                load_s = self._tier.compute_load_s(token_count, is_remote=is_remote)
-                prefill_s = self._cost_model.compute_prefill_ps(position, token_count) / PS_PER_S
-                if prefill_s - load_s > best_saving_s:
-                    best_plan, best_saving_s = (end_tokens, load_s, is_remote), prefill_s - load_s
+        for plan in loads:
+            end_tokens, load_s, _ = plan
+            prefill_ps = self._cost_model.compute_prefill_ps(position, end_tokens - position)
+            if (saving_s := prefill_ps / PS_PER_S - load_s) > best_saving_s:
+                best_plan, best_saving_s = plan, saving_s
         return best_plan

@@ -203,6 +203,14 @@ class PrefixCache:
                 self._push(parent)
         return owners
 
+    def evict_branch(self, node: Node) -> None:
+        """Evict the unpinned leaf `node`, and those ancestors that have no other descendant."""
+        while node is not self.root and not node.ref_count and not node.children:
+            if self.on_evict is not None:
+                self.on_evict(node.build_prefix(), node.start_tokens, node.cached_end)
+            self.used_tokens -= node.cached_end - node.start_tokens
+            node = self._remove(node)
+
     def set_eviction_key(self, owner: Owner, eviction_key: float, kept_prompt: bytes = b"") -> None:
         """Replace the key of every node that only `owner` has used, outside `kept_prompt`."""
         kept_nodes, partly_kept = self._match_path(kept_prompt)
