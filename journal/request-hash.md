@@ -72,6 +72,9 @@ gateway that holds: one that dies just after it has written the result leaves th
 scheduler it does not, because the gateway knows that its client has left without a result. It now reports such calls of the last
 10 s to the next owner, which holds marked retries for 2 s to collect those reports.
 
+Two of 16 runs of up to ten kills still ran a prompt twice. In the traced one, the retry had claimed the stored result just as its own
+client timed out. A claimed result now returns to the unclaimed ones in that case, as a new result already did.
+
 ## Conversations that split
 
 - A tag and llama.cpp's ID exceed the 40 characters to which clients cut an ID. The engine host now replaces such an ID by a hash before

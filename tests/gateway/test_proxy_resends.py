@@ -50,14 +50,20 @@ def test_resend_after_the_cancellation_of_its_call_is_retryable(scripted):
     assert request.read_error() == (503, "call_cancelled")
 
 
-def test_next_owner_learns_of_a_request_that_ended_without_its_result(scripted):
+@pytest.mark.parametrize("is_resent", [False, True])
+def test_next_owner_learns_of_a_request_that_ended_without_its_result(scripted, is_resent):
     request = scripted.send("POST", CHAT, build_body("a") | {"stream": True})
     scripted.owner.send_call(submit := scripted.owner.receive(calls.Submit), "running")
     scripted.owner.send_text(submit, 0, "a")
-    request.read_head().close()
+    response = request.read_head()
+    if is_resent:
+        scripted.fail_over()
+        scripted.standby.receive(calls.GetCall)
+    response.close()
     request.close()
-    scripted.owner.receive(calls.Unsubscribe)
-    scripted.fail_over()
+    (scripted.standby if is_resent else scripted.owner).receive(calls.Unsubscribe)
+    if not is_resent:
+        scripted.fail_over()
     report = scripted.standby.receive(calls.AbandonCall)
     assert (report.program_id, report.retry_key) == (submit.program_id, submit.retry_key)
     assert report.call_id == report.claimant == submit.call_id

@@ -50,6 +50,15 @@ def test_retry_joins_a_call_whose_result_crossed_its_unsubscription(harness):
     assert get_call_id(submit(harness, "retry", is_retry=True)[0]) == "first"
 
 
+@pytest.mark.parametrize("ends_program", [False, True])
+def test_next_retry_joins_a_claimed_result_that_crossed_its_unsubscription(harness, ends_program):
+    harness.unsubscribe(submit(harness, "first", ends_program=ends_program))
+    harness.host.complete_next()
+    harness.unsubscribe(submit(harness, "retry", is_retry=True))
+    assert get_call_id(submit(harness, "second-retry", is_retry=True)[0]) == "first"
+    assert get_call_id(submit(harness, "third-retry", is_retry=True)[0]) == "third-retry"
+
+
 def test_retry_does_not_join_a_call_whose_result_a_lost_gateway_can_have_delivered(harness):
     submit(harness, "first")
     harness.host.complete_next()

@@ -128,6 +128,9 @@ class Owners:
                 ids = (request.tenant, request.program_id, request.call_id, request.claimant)
                 report = calls.AbandonCall(0, request.shard, *ids, operation.retry_key)
                 operation.queue.abandonments.add(report, self._loop.time())
+                # The owner keeps no record of a resend that it answers from its store.
+                if operation.unconfirmed_since and (connection := operation.queue.owner.connection):
+                    connection.send(report)
 
     def fail(self, operation: Operation, error: HttpError) -> None:
         self.cancel(operation)

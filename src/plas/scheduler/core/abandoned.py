@@ -22,7 +22,7 @@ import msgspec
 from plas.protocol.calls import Submit
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import decode_summary
-from plas.scheduler.core.state import OpenCall, Program
+from plas.scheduler.core.state import OpenCall, Program, Waiter
 from plas.scheduler.log.records import AbandonmentRecord, CallSummary
 
 RETRY_WINDOW_S = 60.0
@@ -141,14 +141,22 @@ class AbandonedCalls:
     def record_sent_result(self, call: OpenCall, summary: CallSummary, commit_number: int) -> None:
         """Remember that commit `commit_number` sends the result to the only waiter of `call`."""
         if len(call.waiters) == 1 and not call.polls and summary.status != "cancelled":
-            [waiter], program = call.waiters, call.program
-            key = (program.tenant, program.program_id, summary.call_id)
-            self._recipients[waiter.peer, waiter.request_id] = (commit_number, key)
-            program.sent_result_count += 1
-            cause, was_previewed = Abandonment.CLIENT_LEFT, _was_previewed(call)
-            self._sent_results[key] = AbandonedCall(
-                program, summary.call_id, call.record.retry_key, summary, cause, 0.0, was_previewed
+            [waiter], retry_key, cause = (
+                call.waiters,
+                call.record.retry_key,
+                Abandonment.CLIENT_LEFT,
             )
+            entry = AbandonedCall(
+                call.program, summary.call_id, retry_key, summary, cause, 0.0, _was_previewed(call)
+            )
+            self.record_recipient(entry, waiter, commit_number)
+
+    def record_recipient(self, entry: AbandonedCall, waiter: Waiter, commit_number: int) -> None:
+        """Abandon the final call of `entry` if `waiter` leaves before it has the result."""
+        key = (entry.program.tenant, entry.program.program_id, entry.call_id)
+        self._recipients[waiter.peer, waiter.request_id] = (commit_number, key)
+        entry.program.sent_result_count += 1
+        self._sent_results[key] = entry
 
     def remove_request(self, peer: int, request_id: int, cause: Abandonment, now: float) -> None:
         """Drop a held retry, or keep the result that was sent to the request for a retry."""

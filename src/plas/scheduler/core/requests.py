@@ -122,6 +122,9 @@ class RequestHandler:
         elif abandoned := self._abandoned.claim(request):
             waiter.program_id = abandoned.program.program_id
             self._watch_call(request.tenant, waiter.program_id, abandoned.call, waiter, now)
+            if isinstance(abandoned.call, CallSummary):
+                number = self._commits.transaction.number
+                self._abandoned.record_recipient(abandoned, waiter, number)
         elif target is not program and get_root(target.key) != get_root(program.key):
             # A resend must compute the call key of `target`, and reach its shard after a resize.
             reply = calls.Error(request.request_id, "other_program", "", 0.0, target.program_id)
