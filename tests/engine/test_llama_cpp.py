@@ -173,3 +173,11 @@ def test_health_checks_overflow_no_shared_cache(server, start_cluster, options):
         calls = list(executor.map(run_call, "ab"))
     assert [(call["status"], call["attempt_count"]) for call in calls] == [("completed", 1)] * 2
     assert server.count_requests() - earlier_count == 2
+
+
+def test_context_is_that_of_one_slot(server, start_cluster):
+    server.start("--parallel", "4", "--no-kv-unified")
+    cluster = start_cluster("--server-url", server.url)
+    with Client(cluster.url) as client:
+        wait_until(lambda: client.get_cluster().engine_count)
+    assert httpx.get(f"{cluster.url}/v1/models").json()["data"][0]["max_model_len"] == 1024 // 4

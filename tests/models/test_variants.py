@@ -94,3 +94,13 @@ def test_call_id_and_follow_ups_keep_the_adapter(fleet):
     for call_id, model in (("base", "sql"), ("tuned", "mock"), ("tuned", "other")):
         assert put_call(fleet, call_id, model=model).json()["error"]["code"] == "call_id_reused"
     assert put_call(fleet, "tuned", model="sql").json() == calls[0].json()
+
+
+def test_response_without_a_model_continues_the_adapter_of_the_previous_one(fleet):
+    (server,) = fleet.create_servers(1)
+    server.adapters = [ADAPTER]
+    fleet.start()
+    url, body = f"{fleet.cluster.url}/v1/responses", {"input": "task", "max_output_tokens": 16}
+    first = httpx.post(url, json=body | {"model": "sql"}, timeout=TIMEOUT_S).json()
+    httpx.post(url, json=body | {"previous_response_id": first["id"]}, timeout=TIMEOUT_S)
+    assert list_requested_models(server, "task") == ["sql", "sql"]

@@ -5,6 +5,7 @@ from math import inf
 
 from plas.gateway.call_sender import CallSender
 from plas.gateway.compatible.delivery import Completion, ParentRead, StreamedCompletion
+from plas.gateway.compatible.models import DEFAULT_MODEL
 from plas.gateway.compatible.programs import find_session
 from plas.gateway.compatible.requests import (
     Api,
@@ -61,7 +62,8 @@ class CompletionSender(CallSender):
         return True
 
     def set_identity(self, identity: RequestIdentity) -> None:
-        self.identity, self.model_name = identity, identity.model
+        inherits_model = identity.parent is not None and identity.model == DEFAULT_MODEL
+        self.identity, self.model_name = identity, "" if inherits_model else identity.model
         self.wait = Wait.STREAM if identity.is_streaming else Wait.ADMISSION_AND_FINAL
         self.is_inferred = identity.renderer.is_inferred = self.explicit_program_id is None and (
             identity.parent is None or identity.parent.is_inferred
