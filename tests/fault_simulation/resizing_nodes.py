@@ -6,7 +6,7 @@ from itertools import count
 
 import msgspec
 
-from plas.deploy.resize import Coordinator, ShardUnavailableError
+from plas.admin.resize import Coordinator, ShardUnavailableError
 from plas.gateway.moves import move_program
 from plas.protocol import calls
 from plas.protocol.moves import MoveNeeded, Redirect, ResizeRequest

@@ -6,7 +6,7 @@ from itertools import product
 
 import pytest
 
-from plas.deploy import resize
+from plas.admin import resize
 from plas.gateway.moves import move_program
 from plas.protocol.moves import ImportProgram
 from tests.fault_simulation.fleet.history import Request

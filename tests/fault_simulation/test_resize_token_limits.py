@@ -5,7 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from plas.deploy import resize
+from plas.admin import resize
 from plas.protocol.settings import TenantSettings
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.fleet.http_client import HttpClient

@@ -6,7 +6,8 @@ import signal
 import pytest
 from msgspec.structs import replace
 
-from plas.deploy import local_resize, resize
+from plas.admin import resize
+from plas.deploy import local_resize
 from plas.deploy.data_directory import IDENTITY_FILE, read_identity, read_process_list
 from plas.deploy.local_resize import resize_local_cluster
 from plas.deploy.reload_status import request_reload

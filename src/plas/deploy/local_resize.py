@@ -13,6 +13,7 @@ import psutil
 import uvloop
 from msgspec.structs import replace
 
+from plas.admin.resize_connection import resize_fleet
 from plas.deploy.data_directory import (
     CONFIG_FILE,
     IDENTITY_FILE,
@@ -22,7 +23,6 @@ from plas.deploy.data_directory import (
     read_json,
 )
 from plas.deploy.reload_status import find_launcher, request_sizes
-from plas.deploy.resize_connection import resize_fleet
 from plas.deploy.retired_stores import delete_stores, record_store_urls
 from plas.deploy.topology import split_by_weight, split_evenly
 from plas.protocol.routing import choose_shard_count

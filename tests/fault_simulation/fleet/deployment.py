@@ -13,10 +13,10 @@ from msgspec.structs import replace
 from plas.admin.initialize import initialize_fleet
 from plas.admin.recover import prepare_local_stores
 from plas.admin.recovery_plan import Loss
+from plas.admin.resize_connection import resize_fleet
 from plas.deploy.data_directory import CONFIG_FILE, IDENTITY_FILE, write_json
 from plas.deploy.launcher import encode_config
 from plas.deploy.local_resize import plan_cell_sizes
-from plas.deploy.resize_connection import resize_fleet
 from plas.deploy.topology import LOOPBACK, ClusterPlan, Topology
 from plas.runtime.config import load_config
 from plas.runtime.files import write_atomically

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Iterable
 from typing import TypeVar
 
-from plas.deploy.resize import Coordinator, ShardUnavailableError
+from plas.admin.resize import Coordinator, ShardUnavailableError
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.owners import UNAVAILABLE_RETRY_AFTER_S, Owners
 from plas.protocol.calls import AnyReply
