@@ -17,7 +17,7 @@ from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.shard import ShardSimulation, SimulationResult
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample
 from plas.bench.workload import WorkloadProgram
-from plas.deploy.topology import count_usable_cores
+from plas.launcher.topology import count_usable_cores
 from plas.protocol.settings import PolicySettings, TenantSettings
 
 ENGINE_COUNT = 16

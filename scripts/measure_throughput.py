@@ -20,8 +20,8 @@ import tomli_w
 
 from plas.bench.live.resources import measure_roles
 from plas.cli.bench import TIME_SCALE
-from plas.deploy.sizing import choose_fleet_size
-from plas.deploy.topology import split_evenly
+from plas.launcher.sizing import choose_fleet_size
+from plas.launcher.topology import split_evenly
 from plas.runtime.huge_pages import build_huge_page_environment
 from scripts.scale_out.fleet import derive_key
 

@@ -52,7 +52,7 @@ VARIANTS = {
         "FLUSH_INTERVAL_S = 0.002",
         "FLUSH_INTERVAL_S = 0.001",
     ),
-    "huge-pages": ("deploy/supervisor.py", "spec.role in HUGE_PAGE_ROLES", "True"),
+    "huge-pages": ("launcher/supervisor.py", "spec.role in HUGE_PAGE_ROLES", "True"),
 }
 
 

@@ -25,7 +25,7 @@ from plas.bench.history import HistoryWriter
 from plas.cli import engine, gateway, scheduler, store  # noqa: F401  The children share them.
 from plas.cli.main import main as run_command
 from plas.client import AsyncClient, CallRequest, Simulation
-from plas.deploy.launcher import encode_config
+from plas.launcher.cluster import encode_config
 from plas.protocol.routing import locate_program
 from plas.runtime.config import CellSettings, ClusterConfig
 

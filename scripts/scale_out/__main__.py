@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 from plas.deploy.data_directory import CONFIG_FILE, write_json
-from plas.deploy.launcher import encode_config
+from plas.launcher.cluster import encode_config
 from scripts.scale_out import check, load, records, server, summary
 from scripts.scale_out.fleet import Fleet, load_fleet
 

@@ -12,10 +12,10 @@ import psutil
 
 from plas.bench.history import Outage
 from plas.deploy.data_directory import CONFIG_FILE, lock_cluster, read_process_list
-from plas.deploy.launcher import watch_for_stop
 from plas.deploy.status_client import create_status_client
-from plas.deploy.supervisor import ProcessSpec, Supervisor
-from plas.deploy.topology import split_evenly
+from plas.launcher.cluster import watch_for_stop
+from plas.launcher.supervisor import ProcessSpec, Supervisor
+from plas.launcher.topology import split_evenly
 from scripts.scale_out.fleet import (
     FIRST_GATEWAY_PORT,
     FIRST_SCHEDULER_PORT,

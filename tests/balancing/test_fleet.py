@@ -9,9 +9,9 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from plas.deploy.local_resize import plan_cell_sizes
 from plas.engine.adapter.token_count import TokenCounter
 from plas.engine.host.group import EngineGroup
+from plas.launcher.resize import plan_cell_sizes
 from plas.protocol.engines import AttachEngine, DetachEngine, PromptCounted
 from plas.protocol.settings import HOST_LEASE_S
 from plas.scheduler.balancing.balancer import MIN_LOAN_S, MOVE_DELAY_S, ModelPlanner

@@ -7,7 +7,7 @@ from unittest.mock import Mock, patch
 import pytest
 
 from plas.deploy.data_directory import CONFIG_FILE
-from plas.deploy.launcher import encode_config
+from plas.launcher.cluster import encode_config
 from plas.protocol.wire import Ping
 from plas.runtime.config import CellSettings
 from plas.runtime.health import iterate_problems

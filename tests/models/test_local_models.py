@@ -3,9 +3,9 @@
 import pytest
 
 from plas.deploy.data_directory import CellSize, Identity
-from plas.deploy.local_migration import adopt_cell_models
-from plas.deploy.local_models import ModelOptions, assign_models
-from plas.deploy.local_resize import plan_cell_sizes
+from plas.launcher.migration import adopt_cell_models
+from plas.launcher.models import ModelOptions, assign_models
+from plas.launcher.resize import plan_cell_sizes
 from plas.runtime.config import ConfigError, ModelSettings
 
 

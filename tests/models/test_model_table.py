@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from plas.deploy.data_directory import CellSize, Identity
-from plas.deploy.local_models import ModelOptions, assign_models
+from plas.launcher.models import ModelOptions, assign_models
 from plas.protocol.models import ModelEntry, ModelTable, find_model
 from plas.protocol.slots import Resize
 from plas.runtime.config import CellSettings, ClusterConfig, ConfigError, ModelSettings

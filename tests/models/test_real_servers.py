@@ -7,9 +7,9 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 import pytest
 import trustme
 
-from plas.deploy import server_models
 from plas.deploy.data_directory import CellSize, Identity
-from plas.deploy.local_models import ModelOptions, assign_models
+from plas.launcher import server_models
+from plas.launcher.models import ModelOptions, assign_models
 from plas.runtime.config import ConfigError, ModelSettings
 from tests.engine.helpers import TIMEOUT_S
 from tests.models.fleet import build_messages

@@ -10,8 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from plas.client import Client
-from plas.deploy.launcher import encode_config
 from plas.deploy.local import LocalCluster
+from plas.launcher.cluster import encode_config
 from plas.runtime.config import CellSettings, ConfigError, load_config
 from plas.runtime.ports import PortReservations
 from tests.engine.helpers import wait_until

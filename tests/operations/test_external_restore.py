@@ -8,8 +8,8 @@ import msgspec
 import pytest
 
 from plas.client import CallRequest, Client
-from plas.deploy import retired_stores
 from plas.deploy.local import LocalCluster
+from plas.launcher import retired_stores
 from plas.protocol.wire import ShardPosition
 from plas.runtime.config import CellSettings, ClusterConfig, ConfigError
 from plas.scheduler.server.position_file import PositionFile, PositionRecord

@@ -4,10 +4,10 @@ import json
 
 import pytest
 
-from plas.deploy import local_resize
 from plas.deploy.backup_directory import write_manifest
 from plas.deploy.data_directory import read_identity
 from plas.deploy.local import LocalCluster
+from plas.launcher import resize as local_resize
 from tests.operations.helpers import run_plas
 from tests.operations.test_copies import ARGUMENTS, create_programs, list_statuses
 from tests.operations.test_resize import list_shards, resize_cluster

@@ -3,7 +3,7 @@
 import pytest
 
 from plas.deploy import data_directory
-from plas.deploy.retired_stores import delete_stores
+from plas.launcher.retired_stores import delete_stores
 from plas.runtime.config import ConfigError
 
 

@@ -10,8 +10,8 @@ from contextlib import ExitStack
 import pytest
 
 from plas.client import Client
-from plas.deploy.launcher import encode_config, is_serving
 from plas.deploy.status_client import create_status_client
+from plas.launcher.cluster import encode_config, is_serving
 from plas.protocol.rpc import split_address
 from plas.runtime.config import CellSettings, ClusterConfig
 from plas.runtime.ports import PortReservations

@@ -16,8 +16,8 @@ import pytest
 import trustme
 
 from plas.client import Client
-from plas.deploy.launcher import is_serving
 from plas.deploy.status_client import create_status_client
+from plas.launcher.cluster import is_serving
 from plas.runtime.config import GatewaySettings
 from plas.runtime.ports import PortReservations
 from tests.engine.helpers import TIMEOUT_S, wait_until

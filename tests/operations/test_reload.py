@@ -13,7 +13,7 @@ from hypothesis import strategies as st
 
 from plas.client import Client, PlasError
 from plas.deploy.data_directory import CellSize, Identity
-from plas.deploy.topology import DEFAULT_DATA_DIR, ClusterPlan, Topology, split_evenly
+from plas.launcher.topology import DEFAULT_DATA_DIR, ClusterPlan, Topology, split_evenly
 from plas.runtime.ports import PortReservations
 from tests.engine.helpers import TIMEOUT_S, wait_until
 from tests.operations.helpers import (

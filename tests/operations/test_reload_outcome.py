@@ -9,8 +9,8 @@ import pytest
 import trustme
 
 from plas.deploy.data_directory import read_process_list
-from plas.deploy.reload_status import RELOAD_STATUS_FILE
 from plas.deploy.status_client import create_status_client
+from plas.launcher.reload_status import RELOAD_STATUS_FILE
 from plas.runtime.config import ConfigError, load_config
 from tests.engine.helpers import TIMEOUT_S, wait_until
 from tests.models.fleet import ModelFleet

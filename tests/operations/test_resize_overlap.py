@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from plas.admin import resize
-from plas.deploy import local_resize
 from plas.deploy.data_directory import IDENTITY_FILE, read_identity, read_process_list
-from plas.deploy.local_resize import resize_local_cluster
-from plas.deploy.reload_status import request_reload
+from plas.launcher import resize as local_resize
+from plas.launcher.reload_status import request_reload
+from plas.launcher.resize import resize_local_cluster
 from plas.runtime.config import ConfigError, load_config
 from tests.engine.helpers import wait_until
 from tests.operations.helpers import PLAS, get_response, get_status, run_plas, write_settings

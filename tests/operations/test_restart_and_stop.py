@@ -3,8 +3,8 @@
 import httpx
 import pytest
 
-from plas.deploy import local_resize
 from plas.deploy.local import LocalCluster
+from plas.launcher import resize as local_resize
 from plas.runtime.config import ConfigError, load_config
 from tests.engine.helpers import TIMEOUT_S
 from tests.operations.helpers import get_status, write_settings

@@ -1,7 +1,7 @@
 """A restored cluster starts with the settings file of the cluster that it replaces."""
 
 from plas.deploy.data_directory import CellSize, Identity, read_identity
-from plas.deploy.local_models import ModelOptions, assign_models
+from plas.launcher.models import ModelOptions, assign_models
 from plas.runtime.config import ModelSettings
 from tests.operations.helpers import AUTH_TABLE, run_plas, write_settings
 

@@ -5,7 +5,7 @@ import argparse
 import pytest
 
 from plas.cli import up
-from plas.deploy.sizing import FleetSize, choose_fleet_size
+from plas.launcher.sizing import FleetSize, choose_fleet_size
 from plas.runtime.config import StoreMemberSettings
 from plas.store.postgres.replication import choose_first_primary
 

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import psutil
 
-from plas.deploy.launcher import encode_config
+from plas.launcher.cluster import encode_config
 from plas.runtime.children import spawn_child
 from plas.runtime.config import CellSettings, ClusterConfig, StoreMemberSettings
 from plas.runtime.ports import PortReservations

@@ -12,7 +12,7 @@ from plas.cli.options import parse_url
 from plas.client.asynchronous import DEFAULT_URL
 from plas.deploy.data_directory import CONFIG_FILE, PROCESSES_FILE, read_process_list
 from plas.deploy.status_client import create_status_client
-from plas.deploy.topology import DEFAULT_DATA_DIR
+from plas.launcher.topology import DEFAULT_DATA_DIR
 from plas.runtime.config import ConfigError, load_config
 
 

@@ -14,7 +14,7 @@ from plas.bench.planning.search import FleetSearch
 from plas.bench.workload import read_metadata
 from plas.cli.options import parse_output_path, parse_positive_float, parse_positive_int
 from plas.cli.simulation_options import add_simulation_arguments, build_simulation_settings
-from plas.deploy.topology import count_usable_cores
+from plas.launcher.topology import count_usable_cores
 from plas.protocol.engines import SIMULATED_MODEL
 from plas.runtime.config import ConfigError
 

@@ -19,8 +19,8 @@ from plas.bench.traces.recording import convert_recording
 from plas.bench.workload import write_workload
 from plas.cli.gateway_options import add_gateway_arguments, connect_to_gateway
 from plas.cli.options import parse_output_path, parse_positive_float
-from plas.deploy.launcher import watch_for_stop
 from plas.gateway.operations.recording import RECORDING_PATH, RecordingRequest, RecordingResponse
+from plas.launcher.cluster import watch_for_stop
 from plas.protocol.calls import ShardStats
 from plas.protocol.cost_model import HOST_TIER_PRESETS, CostModel
 from plas.protocol.engines import EngineSpec

@@ -13,8 +13,8 @@ from plas.admin.recover import RecoveryOptions, recover_fleet
 from plas.admin.recovery_plan import Loss
 from plas.cli.options import parse_non_negative_int
 from plas.deploy.data_directory import CONFIG_FILE
-from plas.deploy.reload_status import find_launcher
-from plas.deploy.topology import DEFAULT_DATA_DIR
+from plas.launcher.reload_status import find_launcher
+from plas.launcher.topology import DEFAULT_DATA_DIR
 from plas.runtime.config import ConfigError, load_config
 from plas.runtime.logs import configure_logging
 

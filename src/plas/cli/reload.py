@@ -7,8 +7,8 @@ nothing. It exits with 0 only if every process has applied the whole file, and e
 import argparse
 from pathlib import Path
 
-from plas.deploy.reload_status import request_reload
-from plas.deploy.topology import DEFAULT_DATA_DIR
+from plas.launcher.reload_status import request_reload
+from plas.launcher.topology import DEFAULT_DATA_DIR
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -13,8 +13,8 @@ import uvloop
 
 from plas.admin.resize_connection import resize_fleet
 from plas.cli.options import parse_positive_int
-from plas.deploy.local_resize import resize_local_cluster
-from plas.deploy.topology import DEFAULT_DATA_DIR
+from plas.launcher.resize import resize_local_cluster
+from plas.launcher.topology import DEFAULT_DATA_DIR
 from plas.runtime.config import ConfigError, load_config
 from plas.runtime.logs import configure_logging
 

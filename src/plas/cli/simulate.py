@@ -14,7 +14,7 @@ from plas.bench.workload import WorkloadSummary, scan_workload
 from plas.cli import options
 from plas.cli.report_options import add_report_arguments, build_scoring_window, publish_report
 from plas.cli.simulation_options import add_simulation_arguments, build_simulation_settings
-from plas.deploy.topology import count_usable_cores
+from plas.launcher.topology import count_usable_cores
 from plas.protocol.engines import SIMULATED_MODEL
 from plas.runtime.config import ConfigError
 from plas.runtime.garbage_collection import configure_garbage_collector

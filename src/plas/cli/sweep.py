@@ -20,7 +20,7 @@ from plas.bench.workload import scan_workload
 from plas.cli import options
 from plas.cli.simulation_options import add_behavior_arguments, apply_behavior_arguments
 from plas.deploy.policies import POLICY_NAMES, check_policy_settings
-from plas.deploy.topology import count_usable_cores
+from plas.launcher.topology import count_usable_cores
 from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.settings import PolicySettings
 from plas.runtime.config import ConfigError

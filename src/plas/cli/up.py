@@ -35,20 +35,20 @@ from plas.deploy.data_directory import (
     read_identity,
     write_json,
 )
-from plas.deploy.external_cells import add_restored_cells, adopt_stored_cells
-from plas.deploy.launcher import ClusterDescription, run_cluster
-from plas.deploy.local_migration import adopt_cell_models
-from plas.deploy.local_models import (
+from plas.deploy.policies import check_policy_settings
+from plas.launcher.cluster import ClusterDescription, run_cluster
+from plas.launcher.external_cells import add_restored_cells, adopt_stored_cells
+from plas.launcher.migration import adopt_cell_models
+from plas.launcher.models import (
     ModelOptions,
     assign_models,
     check_server_resize,
     group_servers,
 )
-from plas.deploy.policies import check_policy_settings
-from plas.deploy.reload_status import SizeRequest
-from plas.deploy.server_models import ServerModels
-from plas.deploy.sizing import FleetSize, choose_fleet_size
-from plas.deploy.topology import (
+from plas.launcher.reload_status import SizeRequest
+from plas.launcher.server_models import ServerModels
+from plas.launcher.sizing import FleetSize, choose_fleet_size
+from plas.launcher.topology import (
     DEFAULT_DATA_DIR,
     DEFAULT_PORT,
     LOOPBACK,

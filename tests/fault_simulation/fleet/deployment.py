@@ -15,9 +15,9 @@ from plas.admin.recover import prepare_local_stores
 from plas.admin.recovery_plan import Loss
 from plas.admin.resize_connection import resize_fleet
 from plas.deploy.data_directory import CONFIG_FILE, IDENTITY_FILE, write_json
-from plas.deploy.launcher import encode_config
-from plas.deploy.local_resize import plan_cell_sizes
-from plas.deploy.topology import LOOPBACK, ClusterPlan, Topology
+from plas.launcher.cluster import encode_config
+from plas.launcher.resize import plan_cell_sizes
+from plas.launcher.topology import LOOPBACK, ClusterPlan, Topology
 from plas.runtime.config import load_config
 from plas.runtime.files import write_atomically
 from tests.fault_simulation.fleet.event_loop import Process

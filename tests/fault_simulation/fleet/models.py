@@ -7,7 +7,7 @@ from copy import deepcopy
 
 from msgspec.structs import replace
 
-from plas.deploy.local_models import ModelOptions, assign_models
+from plas.launcher.models import ModelOptions, assign_models
 from plas.runtime.config import ModelSettings
 from tests.fault_simulation.fleet.agents import Agent, build_program_path
 from tests.fault_simulation.fleet.deployment import Deployment

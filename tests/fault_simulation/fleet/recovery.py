@@ -19,7 +19,7 @@ from plas.admin.recover import RecoveryOptions, recover_fleet
 from plas.admin.recovery_plan import Loss
 from plas.admin.resize_connection import resize_fleet
 from plas.deploy.data_directory import CellSize, Identity
-from plas.deploy.local_resize import plan_cell_sizes
+from plas.launcher.resize import plan_cell_sizes
 from plas.protocol.settings import PolicySettings
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import CellSettings, ClusterConfig, ConfigError

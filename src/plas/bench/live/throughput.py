@@ -15,7 +15,7 @@ from plas.bench.live.throughput_worker import ThroughputJob, ThroughputUpdate, r
 from plas.bench.live.workers import WorkerPool
 from plas.bench.report_text import format_table
 from plas.deploy.local import LocalCluster
-from plas.deploy.topology import split_evenly
+from plas.launcher.topology import split_evenly
 from plas.runtime.config import ConfigError
 
 SAMPLE_INTERVAL_S = 2.0

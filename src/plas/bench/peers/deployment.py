@@ -11,7 +11,7 @@ from plas.bench.peers.children import Child, fetch_list
 from plas.bench.peers.dynamo import start_dynamo
 from plas.bench.peers.engines import Fleet, deploy_engines
 from plas.bench.peers.routers import DYNAMO_ROUTER_NAMES, RouterSettings, build_router_command
-from plas.deploy.topology import LOOPBACK
+from plas.launcher.topology import LOOPBACK
 from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.runtime.ports import PortReservations
 

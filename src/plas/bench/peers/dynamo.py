@@ -11,7 +11,7 @@ from plas.bench.peers.children import Child, fetch_list
 from plas.bench.peers.engines import Fleet
 from plas.bench.peers.routers import RouterSettings
 from plas.bench.simulated_vllm.vocabulary import MODEL_DIRECTORY, export_model
-from plas.deploy.topology import LOOPBACK
+from plas.launcher.topology import LOOPBACK
 from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.engines import SIMULATED_MODEL
 from plas.runtime.config import ConfigError

@@ -11,7 +11,7 @@ import msgspec
 from plas.bench.peers.children import Child, fetch_list
 from plas.bench.simulated_vllm.server import build_server_command, write_server_files
 from plas.bench.simulated_vllm.settings import WorkerSettings
-from plas.deploy.topology import LOOPBACK, split_evenly
+from plas.launcher.topology import LOOPBACK, split_evenly
 from plas.protocol.cost_model import ENGINE_PRESETS, HOST_TIER_PRESETS
 from plas.runtime.children import PLAS_COMMAND
 from plas.runtime.ports import PortReservations

@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from plas.deploy.topology import LOOPBACK
+from plas.launcher.topology import LOOPBACK
 from plas.protocol.cost_model import DEFAULT_COST_MODEL, PS_PER_S
 
 DYNAMO_ROUTER_NAMES = ("dynamo-kv", "thunderagent")

@@ -9,9 +9,9 @@ import msgspec
 import zmq
 from xxhash import xxh3_64_intdigest
 
-from plas.deploy.topology import LOOPBACK
 from plas.engine.adapter.kv_events import HOST_MEDIUM, BlockRemoved, BlockStored, KvEvent
 from plas.engine.simulated.engine import SimulatedEngine
+from plas.launcher.topology import LOOPBACK
 from plas.protocol.segments import SEGMENT_BYTES, count_tokens
 
 BLOCK_TOKENS = 256

@@ -12,7 +12,7 @@ from plas.admin.migration.fleet import migrate_fleet
 from plas.admin.recover import RecoveryOptions
 from plas.admin.recovery_plan import Loss
 from plas.deploy.data_directory import CONFIG_FILE, Identity
-from plas.deploy.topology import ClusterPlan, split_evenly
+from plas.launcher.topology import ClusterPlan, split_evenly
 from plas.runtime.config import ClusterConfig
 from plas.runtime.ports import PortReservations
 

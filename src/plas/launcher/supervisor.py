@@ -15,7 +15,7 @@ from plas.deploy.data_directory import (
     Role,
     write_json,
 )
-from plas.deploy.log_forwarding import LogForwarder
+from plas.launcher.log_forwarding import LogForwarder
 from plas.runtime.children import PLAS_COMMAND, spawn_child
 from plas.runtime.config import ConfigError
 from plas.runtime.huge_pages import build_huge_page_environment

@@ -5,7 +5,7 @@ import logging
 from collections.abc import Mapping
 
 from plas.deploy.data_directory import CellSize, Identity
-from plas.deploy.topology import split_evenly
+from plas.launcher.topology import split_evenly
 from plas.protocol.engines import SIMULATED_MODEL
 from plas.runtime.config import ConfigError, ModelSettings
 

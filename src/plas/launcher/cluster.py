@@ -20,27 +20,27 @@ import uvloop
 from plas.admin.recover import prepare_local_stores
 from plas.admin.recovery_plan import Loss
 from plas.deploy.data_directory import CONFIG_FILE, IDENTITY_FILE, Identity, read_json, write_json
-from plas.deploy.local_migration import migrate_local_stores, plan_former_cells
-from plas.deploy.new_stores import check_new_stores
-from plas.deploy.readiness import (
+from plas.deploy.status_client import create_status_client
+from plas.launcher.migration import migrate_local_stores, plan_former_cells
+from plas.launcher.new_stores import check_new_stores
+from plas.launcher.readiness import (
     count_expected_engines,
     fetch_models,
     has_configured_models,
     have_replacements_started,
     is_serving,
 )
-from plas.deploy.reload_status import (
+from plas.launcher.reload_status import (
     RELOAD_STATUS_FILE,
     SIZE_REQUEST_FILE,
     SIZE_STATUS_FILE,
     SizeRequest,
     read_size_request,
 )
-from plas.deploy.retired_stores import delete_stores, record_store_urls
-from plas.deploy.server_models import ServerModels
-from plas.deploy.status_client import create_status_client
-from plas.deploy.supervisor import Supervisor
-from plas.deploy.topology import LOOPBACK, ClusterPlan, Topology, get_connect_host
+from plas.launcher.retired_stores import delete_stores, record_store_urls
+from plas.launcher.server_models import ServerModels
+from plas.launcher.supervisor import Supervisor
+from plas.launcher.topology import LOOPBACK, ClusterPlan, Topology, get_connect_host
 from plas.runtime.config import ClusterConfig, ConfigError, LocalSettings
 from plas.runtime.files import write_atomically
 from plas.runtime.ports import PortReservations, join_address

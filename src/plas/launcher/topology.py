@@ -7,7 +7,7 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from plas.deploy.data_directory import CONFIG_FILE, Identity, Role
-from plas.deploy.supervisor import ProcessSpec
+from plas.launcher.supervisor import ProcessSpec
 from plas.protocol.engines import SIMULATED_MODEL
 from plas.runtime.config import CellSettings, StoreMemberSettings
 from plas.runtime.ports import PortReservations, join_address

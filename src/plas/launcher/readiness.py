@@ -7,7 +7,7 @@ import httpx
 import msgspec
 
 from plas.deploy.status_client import fetch_cluster_status
-from plas.deploy.topology import ClusterPlan
+from plas.launcher.topology import ClusterPlan
 from plas.protocol.models import ModelEntry, ModelTable
 from plas.runtime.config import ClusterConfig
 from plas.runtime.models import is_config_applied

@@ -22,9 +22,9 @@ from plas.deploy.data_directory import (
     StoreKind,
     read_json,
 )
-from plas.deploy.reload_status import find_launcher, request_sizes
-from plas.deploy.retired_stores import delete_stores, record_store_urls
-from plas.deploy.topology import split_by_weight, split_evenly
+from plas.launcher.reload_status import find_launcher, request_sizes
+from plas.launcher.retired_stores import delete_stores, record_store_urls
+from plas.launcher.topology import split_by_weight, split_evenly
 from plas.protocol.routing import choose_shard_count
 from plas.protocol.slots import SlotMap
 from plas.runtime.children import PLAS_COMMAND

@@ -1,0 +1,1 @@
+"""`plas up`, which runs, reloads and resizes a cluster on one machine."""
