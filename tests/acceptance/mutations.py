@@ -69,7 +69,7 @@ WRONG_TOKEN_COUNT = (
     "output_tokens=1 + output.completion.final",
 )
 INCOMPLETE_RESTORE = (
-    "deploy/backup.py",
+    "admin/backup/commands.py",
     "record_restore(connection,",
     'connection.execute("DELETE FROM results WHERE random() % 2"); record_restore(connection,',
 )

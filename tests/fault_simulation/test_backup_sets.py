@@ -4,8 +4,8 @@ import itertools
 
 import pytest
 
+from plas.admin.backup.sets import check_backup_set
 from plas.admin.recovery_plan import Loss
-from plas.deploy.backup_set import check_backup_set
 from plas.runtime.config import ConfigError
 from tests.fault_simulation import test_stale_stores
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from plas.deploy import backup
+from plas.admin.backup import commands as backup
 from plas.scheduler.core.call_index import CallIndex
 from plas.scheduler.core.retention import Retention
 from plas.scheduler.resize.slot_guard import SlotGuard

@@ -4,9 +4,9 @@ import shutil
 
 import pytest
 
+from plas.admin.backup.commands import back_up_cluster, restore_backup
 from plas.admin.recovery_plan import Loss
 from plas.admin.resize_connection import resize_fleet
-from plas.deploy.backup import back_up_cluster, restore_backup
 from plas.deploy.data_directory import CellSize, read_identity
 from plas.runtime.config import ConfigError
 from plas.store.interface import StorePermanentError

@@ -11,11 +11,11 @@ import msgspec
 import pytest
 import uvloop
 
+from plas.admin.backup.commands import back_up_store, restore_backup
 from plas.admin.initialize import initialize_fleet
 from plas.admin.recover import RecoveryOptions, recover_fleet
 from plas.admin.recovery_plan import Loss
 from plas.admin.resize_connection import resize_fleet
-from plas.deploy.backup import back_up_store, restore_backup
 from plas.deploy.data_directory import CellSize, Identity
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import CellSettings, ClusterConfig, ConfigError

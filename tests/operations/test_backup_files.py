@@ -8,8 +8,8 @@ from pathlib import Path
 import httpx
 import pytest
 
-from plas.deploy import sqlite_backup
-from plas.deploy.backup_directory import copy_verified, write_manifest
+from plas.admin.backup import sqlite as sqlite_backup
+from plas.admin.backup.directory import copy_verified, write_manifest
 from plas.deploy.local import LocalCluster
 from plas.store.sqlite.server import DATABASE_FILE_NAME
 from tests.engine.helpers import TIMEOUT_S

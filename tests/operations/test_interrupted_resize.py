@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from plas.deploy.backup_directory import write_manifest
+from plas.admin.backup.directory import write_manifest
 from plas.deploy.data_directory import read_identity
 from plas.deploy.local import LocalCluster
 from plas.launcher import resize as local_resize

@@ -11,9 +11,9 @@ import httpx
 import msgspec
 import pytest
 
+from plas.admin.backup.commands import back_up_store, restore_backup
+from plas.admin.backup.directory import create_atomically
 from plas.client import CallRequest, Client, Simulation
-from plas.deploy.backup import back_up_store, restore_backup
-from plas.deploy.backup_directory import create_atomically
 from plas.deploy.data_directory import lock_cluster
 from plas.deploy.local import LocalCluster
 from plas.protocol.calls import DeleteProgram

@@ -5,7 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from plas.deploy.backup_plan import choose_next_cell
+from plas.admin.backup.plan import choose_next_cell
 from plas.protocol.slots import (
     CellEntry,
     Resize,

@@ -7,11 +7,11 @@ from contextlib import AsyncExitStack, ExitStack
 import httpx
 import pytest
 
+from plas.admin.backup.commands import _mark_restored
 from plas.admin.initialize import initialize_fleet
 from plas.admin.recover import RecoveryOptions, recover_fleet
 from plas.admin.recovery_plan import Loss
 from plas.client import Client
-from plas.deploy.backup import _mark_restored
 from plas.runtime.config import CellSettings, ClusterConfig, StoreMemberSettings
 from plas.runtime.ports import PortReservations
 from plas.scheduler.server import upgrade

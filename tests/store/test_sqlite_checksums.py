@@ -7,7 +7,7 @@ from contextlib import closing
 
 import pytest
 
-from plas.deploy.sqlite_backup import copy_sqlite_database
+from plas.admin.backup.sqlite import copy_sqlite_database
 from plas.runtime.config import ConfigError
 from plas.store.interface import (
     SCHEMA_VERSION,

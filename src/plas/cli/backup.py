@@ -3,7 +3,7 @@
 import argparse
 from pathlib import Path
 
-from plas.deploy.backup import back_up_cluster
+from plas.admin.backup.commands import back_up_cluster
 from plas.launcher.topology import DEFAULT_DATA_DIR
 from plas.runtime.logs import configure_logging
 

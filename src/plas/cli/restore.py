@@ -6,8 +6,8 @@ joins the fleet whose configuration file starts it.
 
 import argparse
 
+from plas.admin.backup.commands import restore_backup
 from plas.cli import backup
-from plas.deploy.backup import restore_backup
 from plas.runtime.logs import configure_logging
 
 

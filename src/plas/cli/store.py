@@ -15,11 +15,11 @@ from urllib.parse import urlsplit
 import uvloop
 
 from plas.admin.adopt import adopt_store
+from plas.admin.backup.commands import back_up_store
+from plas.admin.backup.sets import check_backup_set
 from plas.admin.recover import RecoveryOptions, recover_fleet
 from plas.admin.recovery_plan import Loss
 from plas.cli.node_config import load_node_config
-from plas.deploy.backup import back_up_store
-from plas.deploy.backup_set import check_backup_set
 from plas.deploy.data_directory import IDENTITY_FILE, lock_cluster
 from plas.deploy.member.context import MemberContext
 from plas.runtime.config import ClusterConfig, ConfigError

@@ -1,1 +1,1 @@
-"""Runs a fleet's processes: `plas up`, its supervisor, and replicated PostgreSQL members."""
+"""What the processes of a deployment share: data directories, policies and the store's members."""

@@ -9,9 +9,9 @@ from contextlib import suppress
 import msgspec
 import uvloop
 
+from plas.admin.backup.plan import fit_cell_sizes
 from plas.admin.claims import find_latest_map
 from plas.admin.stores import STORE_TIMEOUT_S
-from plas.deploy.backup_plan import fit_cell_sizes
 from plas.deploy.data_directory import CellSize, Identity
 from plas.protocol.models import ModelTable
 from plas.protocol.slots import CellEntry, SlotMap, build_initial_map

@@ -13,7 +13,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from plas.deploy.backup import back_up_cluster, restore_backup
+from plas.admin.backup.commands import back_up_cluster, restore_backup
 from plas.deploy.data_directory import CONFIG_FILE, CellSize, Identity, read_identity
 from plas.protocol.settings import PolicySettings
 from plas.runtime.config import (

@@ -4,8 +4,8 @@ from pathlib import Path
 
 import msgspec
 
+from plas.admin.backup.directory import verify_backup
 from plas.admin.claims import find_latest_map, fit_slot_map
-from plas.deploy.backup_directory import verify_backup
 from plas.deploy.data_directory import read_json
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ClusterConfig, ConfigError

@@ -16,10 +16,11 @@ import tomli_w
 import uvloop
 from msgspec.structs import replace
 
+from plas.admin.backup.directory import copy_verified, create_atomically, write_manifest
+from plas.admin.backup.plan import check_copy, choose_next_cell, fit_cell_sizes
+from plas.admin.backup.sets import CELL_FILE, CellBackup
+from plas.admin.backup.sqlite import copy_sqlite_database
 from plas.admin.claims import find_latest_map
-from plas.deploy.backup_directory import copy_verified, create_atomically, write_manifest
-from plas.deploy.backup_plan import check_copy, choose_next_cell, fit_cell_sizes
-from plas.deploy.backup_set import CELL_FILE, CellBackup
 from plas.deploy.data_directory import (
     CONFIG_FILE,
     IDENTITY_FILE,
@@ -31,7 +32,6 @@ from plas.deploy.data_directory import (
     write_json,
 )
 from plas.deploy.member.context import MemberContext
-from plas.deploy.sqlite_backup import copy_sqlite_database
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ClusterConfig, ConfigError, load_config
 from plas.store.connect import POSTGRES_SCHEMES

@@ -1,0 +1,1 @@
+"""Backups of stores and of local clusters, and their restores."""
