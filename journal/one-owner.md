@@ -11,7 +11,8 @@ deleted call again. Gateways hid the split with routes, searches and renewals, w
 (model-labelled).
 
 Now a program's slot does not depend on a model, and a shard has one `ModelPool` per model. The options below were weighed by
-argument unless a number is given. Mixed traffic has not been measured with them yet.
+argument unless a number is given. With one model, the pools change no figure of a simulation (`swing`, 6 engines, load 0.6, one period).
+That simulation took 38.2, 36.2 and 35.8 s of CPU time, and 36.5, 35.6 and 34.9 s before them, in pairs on a busy machine.
 
 ## What is shared, and what is not
 
