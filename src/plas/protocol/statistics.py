@@ -192,9 +192,11 @@ class ShardLoad(msgspec.Struct, gc=False):
     """The most frequent reason of recent rejections that no tenant's own limit caused."""
     capacity: float = 0.0
     """Seconds of service per wall second that the serving engines can give."""
-    utilization: float = 0.0
-    """The service of the last `LOAD_WINDOW_S` over the mean capacity in that time. It exceeds 1
-    if the shard uses more than its fraction of a shared engine."""
+    mean_capacity: float = 0.0
+    """The mean of `capacity` over the last `LOAD_WINDOW_S`."""
+    service_rate: float = 0.0
+    """Seconds of service per wall second in that time. It exceeds `mean_capacity` if the shard uses
+    more than its fraction of a shared engine."""
     desired_engine_count: float = 0.0
     history_s: float = math.inf
     """Wall seconds since the last takeover or resize. A longer window lacks data."""

@@ -110,9 +110,9 @@ def count_serving_engines(answers: Iterable[ShardStats]) -> int:
 
 def compute_utilization(answers: list[ShardStats]) -> float | None:
     """The result is at most 1, because a report can include work from before the window."""
-    capacity = sum(stats.load.capacity for stats in answers)
-    used_capacity = sum(stats.load.capacity * stats.load.utilization for stats in answers)
-    return min(1.0, used_capacity / capacity) if capacity else None
+    capacity = sum(stats.load.mean_capacity for stats in answers)
+    service_rate = sum(stats.load.service_rate for stats in answers)
+    return min(1.0, service_rate / capacity) if capacity else None
 
 
 def _count_desired_engines(cell_answers: list[ShardStats]) -> int:

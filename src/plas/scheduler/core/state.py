@@ -16,6 +16,7 @@ from plas.scheduler.log.records import (
 
 ANY_ALIAS = ""
 """As a key of `Program.alias_models`, stands for every alias that is not a key."""
+NO_PHASE_TIMES = PhaseTimes()
 
 
 class CallPhase(Enum):
@@ -186,6 +187,7 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     runnable_at: float = 0.0
     wait_started_at: float = 0.0
     """When the call became runnable or was last known to make progress."""
+    phase_times: PhaseTimes = NO_PHASE_TIMES
     blocker_count: int = 0
     """Dependencies that are not final."""
     dependents: list["OpenCall"] | None = None
@@ -222,11 +224,11 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
 
     def measure_phase_s(self, now: float) -> float:
         """Return the time so far for which the call is blocked, in its shard or on an engine."""
-        return max(0.0, now - self.record.admitted_at - self.record.phase_times.total_s)
+        return max(0.0, now - self.record.admitted_at - self.phase_times.total_s)
 
     def sum_phase_times(self, now: float, engine_queue_s: float = 0.0) -> PhaseTimes:
         """Include the current phase. `engine_queue_s` is the wait of an attempt that has ended."""
-        times, duration_s = self.record.phase_times, self.measure_phase_s(now)
+        times, duration_s = self.phase_times, self.measure_phase_s(now)
         if not duration_s:
             return times
         is_blocked, is_bound = self.phase is CallPhase.BLOCKED, self.phase is CallPhase.BOUND
@@ -238,7 +240,7 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
         )
 
     def end_phase(self, now: float, engine_queue_s: float = 0.0) -> None:
-        self.record.phase_times = self.sum_phase_times(now, engine_queue_s)
+        self.phase_times = self.sum_phase_times(now, engine_queue_s)
 
 
 class Attempt(msgspec.Struct, gc=False, eq=False):

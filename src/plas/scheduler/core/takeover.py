@@ -57,6 +57,7 @@ class ProgramTakeover:
             call = OpenCall(program, program.get_member(call_record.model), call_record)
             call.runnable_at = min(call_record.admitted_at, now)
             call.wait_started_at = min(call_record.wait_started_at, now)
+            call.phase_times = call_record.phase_times or call.phase_times
             self._lifecycle.open_call(call)
             if not call.blocker_count:
                 call.phase = CallPhase.HELD  # Its wait in the shard continues.

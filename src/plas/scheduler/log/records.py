@@ -89,7 +89,8 @@ class CallRecord(Record):
     """Those of `Submit`. Before store schema 15, `request_hash` is None."""
     variant: str = ""
     """`model_name`, if servers list it beside `model`."""
-    phase_times: PhaseTimes = PhaseTimes()
+    phase_times: PhaseTimes | None = None
+    """A copy of `OpenCall.phase_times`, unless they are too short to matter."""
 
     def measure_parameters(self) -> int:
         """Return the size in bytes of the fields whose size the client chooses."""
@@ -112,7 +113,7 @@ class CallUpdate(Record):
     """The end of `CallRecord.text`, which has `text_length` characters in total.
 
     A `text_length` of 0 discards the text."""
-    phase_times: PhaseTimes = PhaseTimes()
+    phase_times: PhaseTimes | None = None
 
     def apply(self, record: CallRecord) -> None:
         record.cancel_reason, record.attempt_count = self.cancel_reason, self.attempt_count

@@ -40,6 +40,8 @@ USAGE_RECORD_BYTES = 64
 CHECKPOINT_DELAY_S = 1.0
 """Wall seconds before a first attempt's output is logged. Most of it would be repeated by the
 result at once, and it is needed only if the owner and the engine's host fail together."""
+MIN_LOGGED_PHASES_S = 0.5
+"""Model seconds. Shorter past phases of a call would add 6% to the log and tell little."""
 SAVE_INTERVAL_S = 5.0
 """Wall seconds between two saves of the policy's state. A shard with a live program commits at
 least this often, so that its next owner can compare their clocks."""
@@ -313,6 +315,8 @@ def _build_change_entry(
 def _mark_logged(call: OpenCall) -> CallUpdate:
     record = call.record
     record.wait_started_at = call.wait_started_at
+    if call.phase_times.total_s >= MIN_LOGGED_PHASES_S:
+        record.phase_times = call.phase_times
     call.logged_state = state = CallUpdate(
         record.call_id,
         record.cancel_reason,

@@ -10,6 +10,7 @@ from plas.protocol.engines import Finished
 from plas.protocol.statistics import (
     CALL_COUNT_BOUNDS,
     CALL_COUNT_LABELS,
+    LOAD_WINDOW_S,
     SLOWDOWN_WINDOW_S,
     Histogram,
     TenantStats,
@@ -116,6 +117,14 @@ class PoolStatistics:
         start = now - window_s * self.time_scale
         intervals = [interval for interval in self._intervals if interval.started_at >= start]
         return intervals or [self._intervals[-1]]
+
+    def measure_rates(self, now: float) -> tuple[float, float]:
+        """Return the mean capacity and service of `LOAD_WINDOW_S`, in seconds per wall second."""
+        intervals = self.list_intervals(LOAD_WINDOW_S, now)
+        if (duration_s := (self._ticked_at - intervals[0].started_at) / self.time_scale) <= 0:
+            return 0.0, 0.0
+        service_s = (self._counters.service_us - intervals[0].initial_service_us) / 1e6
+        return sum(item.capacity_s for item in intervals) / duration_s, service_s / duration_s
 
     def record_rejection(self, program: Program, reason: str, is_first: bool, now: float) -> None:
         self._counters.programs_rejected += 1

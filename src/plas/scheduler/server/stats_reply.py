@@ -145,16 +145,13 @@ class _Scope:
     def _measure_load(self) -> ShardLoad:
         intervals = self._list_intervals(LOAD_WINDOW_S)
         reasons = sum((interval.overload_counts for interval in intervals), Counter[str]())
-        capacity_s = sum(interval.capacity_s for interval in intervals)
-        service_us, rejection_counts = 0, Counter[str]()
-        for pool in self._pools:
-            first_interval = pool.statistics.list_intervals(LOAD_WINDOW_S, self._now)[0]
-            service_us += pool.counters.service_us - first_interval.initial_service_us
-            rejection_counts += pool.statistics.rejection_counts
+        rates = [pool.statistics.measure_rates(self._now) for pool in self._pools]
+        rejection_counts = sum((p.statistics.rejection_counts for p in self._pools), Counter[str]())
         return ShardLoad(
             state="overloaded" if reasons else "serving",
             overload_reason=max(reasons, key=reasons.__getitem__, default=None),
-            utilization=service_us / 1e6 / capacity_s if capacity_s else 0.0,
+            mean_capacity=sum(capacity for capacity, _ in rates),
+            service_rate=sum(service_rate for _, service_rate in rates),
             history_s=self._shard.statistics.measure_history_s(self._now),
             desired_engine_count=sum(
                 pool.policy.get_desired_engine_count() for pool in self._served_pools

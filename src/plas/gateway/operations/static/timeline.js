@@ -65,7 +65,7 @@ export function drawTimeline(programId, timeline, otherTenants) {
   });
   const legend = Object.entries(totals).filter(([, seconds]) => seconds > 0).map(([phase, seconds]) =>
     ({ label: `${PHASES[phase].label}: ${formatSeconds(seconds)}`, color: PHASES[phase].color }));
-  legend.push({ label: `promoted calls: ${calls.filter((call) => call.was_promoted).length}`, color: "teal" });
+  legend.push({ label: `completed calls that were promoted: ${calls.filter((call) => call.was_promoted).length}`, color: "teal" });
   if (calls.some((call) => call.status !== "completed" && call.phases_s.running)) {
     legend.push({ label: "the time on an engine of an open or cancelled call includes its engine queue", color: "blue" });
   }
