@@ -20,7 +20,7 @@ The cost is caution: a takeover of an idle shard marks its slowdowns and new tim
 
 **A call's phases.** The remainder of the elapsed time was shown as recovery, and so collected whatever was not measured: the
 waits of aborted attempts, and all phases before a takeover. An open call now sums its past phases, relative to its
-admission, so that a change of clocks needs no correction. Logging them for every call raised the log from 579 to 616 bytes per
+admission, so that a change of clocks needs no correction. Logging them for every call raised the log from 577 to 616 bytes per
 call in the shard's test harness (1,000 calls without waits). They are therefore logged only from a total of 0.5 s on,
 which gives 580 bytes.
 

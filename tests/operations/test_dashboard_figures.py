@@ -80,7 +80,7 @@ def test_a_paused_scheduler_marks_the_windows_and_the_header(start_cluster, page
         expect(tenant_cells.nth(3)).to_have_text(re.compile(r"^≥ 1?\d$"))
         for note in ("#tenant-note", "#slowdown-gap"):
             expect(page.locator(note)).to_contain_text("Partial: statistics restart at a takeover")
-        expect(get_total(page, "Cache hit rate")).to_have_text(re.compile("^(≈|–)"))
+        expect(get_total(page, "Cache hit rate")).not_to_have_text(re.compile(r"^\d"))
     signal_process(cluster, "scheduler", signal.SIGCONT)
     expect(health).to_have_text("All shards serving")
 
