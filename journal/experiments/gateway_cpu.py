@@ -62,7 +62,7 @@ async def run_scheduler(config, address):
 
     def receive(connection, messages):
         if any(isinstance(message, Ping) for message in messages):
-            connection.send(Announcement([(0, 1, 1)], []))
+            connection.send(Announcement({0: 1}, []))
         send_batch(connection, [m for m in messages if isinstance(m, calls.Submit)], 0)
 
     await rpc.serve(address, build_credentials(config, 0), ToScheduler, receive, lambda _: None)

@@ -1,7 +1,5 @@
 """What a shard's next owner keeps of the calls' waits and of the policy's measurements."""
 
-from functools import partial
-from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -9,10 +7,9 @@ import pytest
 from plas.protocol.engines import Dispatch, EngineFailed, Progress
 from plas.protocol.moves import ExportProgram, ImportProgram, Move
 from plas.protocol.routing import build_program_key
-from plas.protocol.slots import CellEntry, SlotMapCache, build_initial_map
-from plas.scheduler.core.shard import Shard
 from plas.scheduler.log.compaction import LogLimits
 from tests.scheduler import shard_harness
+from tests.scheduler.guarded_shard import patch_slot_guard
 
 CLOCK_OFFSETS_S = [0, -500, 3600]
 
@@ -43,9 +40,7 @@ def test_wait_survives_a_move_to_a_shard_with_another_clock(build_harness, monke
         harness.commit()
         return harness.replies[-1][0]
 
-    slot_maps = SlotMapCache(build_initial_map([CellEntry(1)]))
-    guard = Mock(address=(0, 0), slot_maps=slot_maps, **{"find_redirect.return_value": None})
-    monkeypatch.setattr(shard_harness, "Shard", partial(Shard, guard=guard))
+    patch_slot_guard(monkeypatch)
     source, target = build_harness(), build_harness()
     source.submit("c0")
     source.advance(40, source.host)
