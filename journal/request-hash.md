@@ -38,6 +38,17 @@ stores whose maps have different keys. All that saves 9 µs at the median prompt
 if both sides have the same key ID. The unkeyed checksum decides otherwise. After a change of `secret`, a constructed collision
 could get the result of the same tenant's call with the same ID, which the native `GET` returns anyway.
 
+## Cost
+
+`python journal/experiments/gateway_cpu.py --seconds 1 CASE...`: µs of gateway CPU per call, in three alternating runs at a load
+average above 20. The second column also has the release's other changes to the gateway, and I did not separate the causes.
+
+| Case | 0.4.0 | Now |
+|---|---|---|
+| `native:900` | 174 to 206 | 214 to 219 |
+| `chat:2000` | 180 to 214 | 238 to 254 |
+| `messages:60000` | 639 to 743 | 624 to 805 |
+
 ## What failed
 
 - **Matching the request hash in the shard.** It saves a round trip, and I built it first. But a gateway guesses where a large body's
