@@ -1,6 +1,5 @@
 """What a shard's next owner keeps of the calls' waits and of the policy's measurements."""
 
-
 import msgspec
 import pytest
 
