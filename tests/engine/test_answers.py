@@ -159,7 +159,7 @@ def test_rejection_that_can_follow_an_output_is_charged(
     harness = Harness()
     harness.dispatch_call(0, is_streaming=is_streaming)
     if expected_us and extent == "rejected":
-        conversation = harness.engine.list_attempts(0)[0].conversation
+        conversation = next(iter(harness.engine._attempts.values())).conversation
         expected_us += compute_call_service_us(conversation.max_prompt_tokens, 0, 1)
     harness.engine.fail_request(0, extent, duration_s)
     harness.engine.end_attempt(0, "failed", "cause", duration_s)
