@@ -28,7 +28,12 @@ MUTATIONS = (
         "end_attempt(attempt, attempt.record.ceiling_us,",
         "end_attempt(attempt, attempt.record.service_us,",
     ),
-    ("check_charge", "scheduler/core/reports.py", "= report.service_us", "= report.service_us + 1"),
+    (
+        "check_charge",
+        "scheduler/core/usage.py",
+        "return report.service_us",
+        "return 1 + report.service_us",
+    ),
     (
         "check_reruns",
         "scheduler/core/reports.py",
@@ -76,8 +81,8 @@ INCOMPLETE_RESTORE = (
 INFERENCE_PATCHES = [
     (
         "scheduler/core/lifecycle.py",
-        "ends_program and not report.tool_calls",
-        "ends_program and bool(report.tool_calls)",
+        "|= not (report.tool_calls or",
+        "|= not (not report.tool_calls or",
     ),
     ("gateway/compatible/programs.py", "return Session(root,", 'return Session("constant",'),
 ]

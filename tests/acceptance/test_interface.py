@@ -22,7 +22,6 @@ MALFORMED_BODIES = (
     b'{"messages": [1]}',
     b'{"messages": [{"role": "user", "content": 5}]}',
     b'{"messages": [{"role": "user", "content": "\\ud800"}]}',
-    b'{"messages": [{"role": "user", "content": "a"}], "max_tokens": 0}',
     b'{"messages": [{"role": "user", "content": "a"}], "max_tokens": 1e99}',
     b'{"messages": [{"role": "user", "content": "a"}], "simulation": {"output_tokens": -1}}',
     b'{"messages": [{"role": "user", "content": [' + b"[" * 100_000 + b"]}]}",
@@ -123,6 +122,11 @@ def test_malformed_requests(client: httpx.Client) -> None:
     for method, path in [*routes, ("POST", "/v1/messages"), ("POST", "/v1/responses")]:
         for body in MALFORMED_BODIES:
             expect_error(f"{path} {body[-30:]}", client.request(method, path, content=body), 400)
+    negative = client.post("/v1/messages", json=BODY | {"max_tokens": -1})
+    expect_error("negative max_tokens", negative, 400)
+    body = BODY | {"max_tokens": 0}  # Only the Messages API accepts it.
+    for method, path in routes:
+        expect_error(f"{path} without tokens", client.request(method, path, json=body), 400)
     for query in ("wait_s=-1", "wait_s=nan", "wait_s=x", "after=-1", "after=1.5", "limit=0"):
         expect_error(query, client.get(f"/v1/programs/large/results?{query}"), 400)
     expect_error("unknown path", client.get("/v2"), 404)

@@ -174,7 +174,7 @@ def test_usage_is_exact_across_a_failover_and_private_to_its_tenant(cluster, cli
     calls += run_chain(client, "d", 2)
     with Client(cluster.url, api_key="other-key") as other_client:
         run_chain(other_client, "a", 1)
-    expected = {"call_count": 8}
+    expected = {"call_count": 8, "unreported_service_us": 0}
     for name in ("prompt_tokens", "cached_tokens", "output_tokens"):
         expected[name] = sum(getattr(call.usage, name) for call in calls)
     expected["service_us"] = sum(

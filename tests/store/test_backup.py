@@ -158,7 +158,7 @@ def test_redaction_keeps_the_prompt_of_a_program_that_is_evicted_in_its_commit(m
         harness.program_id = "deleted"
         harness.submit("c1", content=b"ERASED")
         harness.send(DeleteProgram)
-        harness.shard.programs.evict_idle(0, 0.0, harness.now)
+        harness.shard.programs.evict_idle(0, harness.now)
     harness.commit()
     harness.database.close()
     batch, redactor = batches[0], LogRedactor({"cell": 0}, lambda _, key: key.endswith("deleted"))

@@ -16,12 +16,12 @@ from plas.gateway.compatible.responses_bodies import Response
 from plas.gateway.compatible.responses_items import InputItem
 from plas.gateway.compatible.responses_request import ResponsesRequest
 from plas.gateway.identifiers import ID_PATTERN, MAX_ID_LENGTH
+from plas.gateway.lenient_messages import LenientMessage
 from plas.gateway.native import CALL_PATH, PROGRAM_PATH
 from plas.gateway.operations.cluster_status import MAX_PROMPT_TOKENS, ClusterStatus
 from plas.gateway.operations.tenants import TENANT_PATH, TenantDeletion
 from plas.gateway.operations.usage import FILTER_NAMES, UsageResponse
 from plas.gateway.sampling import ChatTool, JsonObject
-from plas.protocol.chat import ChatMessage
 
 _ID_SCHEMA = {"type": "string", "minLength": 1, "maxLength": MAX_ID_LENGTH, "pattern": ID_PATTERN}
 _QUERY_SCHEMAS = {
@@ -125,7 +125,7 @@ def _list_endpoints() -> list[Endpoint]:
         _describe_completion(
             "/v1/chat/completions",
             "create_chat_completion",
-            chat.ChatRequest[ChatMessage, list[ChatTool] | None],
+            chat.ChatRequest[LenientMessage, list[ChatTool] | None],
             chat.ChatCompletion,
         ),
         _describe_completion(
