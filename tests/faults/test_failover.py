@@ -105,7 +105,7 @@ def test_paused_former_owner_answers_no_read_from_its_old_state(start_fleet):
         # The requests wait in the socket, so the former owner reads them before it hears the store.
         connection.send_now(list(requests))
         owner.send_signal(signal.SIGCONT)
-        replies = await collect_replies(lambda m: isinstance(m, Announcement) and not m.shards)
+        replies = await collect_replies(lambda m: isinstance(m, Announcement) and not m.epochs)
         connection.send(GetProgram(4, 0, "default", "program"))
         replies += await collect_replies(lambda m: isinstance(m, Reply) and m.request_id == 4)
         connection.close()
