@@ -5,26 +5,16 @@ import pytest
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch, Progress
 from tests.scheduler.shard_harness import build_finished
-from tests.scheduler.test_dropped_work import mark_open_bug
 
 
-@pytest.mark.parametrize(
-    "event",
-    [
-        "report",
-        "attachment",
-        pytest.param(
-            "takeover", marks=mark_open_bug("the log has no attempt of a deleted program")
-        ),
-    ],
-)
+@pytest.mark.parametrize("event", ["report", "attachment", "takeover"])
 def test_usage_includes_the_work_that_is_reported_after_the_deletion(harness, event):
     harness.submit("c0")
     [dispatch] = harness.host.take_commands(Dispatch)
     harness.host.report(progress := Progress(0, dispatch.attempt_id, 100, 0, 1, 0, ""))
     harness.send(calls.DeleteProgram)
     if event == "takeover":
-        harness.restart()
+        harness.fail_over()
     if event != "report":
         harness.host.attach(progress)
     for _ in range(2):
