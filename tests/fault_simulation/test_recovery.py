@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from plas.admin.backup.commands import back_up_cluster, restore_backup
+from plas.admin.recover import prepare_local_stores
 from plas.admin.recovery_plan import Loss
 from plas.admin.resize_connection import resize_fleet
 from plas.deploy.data_directory import CellSize, read_identity
@@ -379,4 +380,19 @@ def test_undone_restore_keeps_the_added_cell(
     assert cell_count in fleet.read_slot_map(0).cells
     expect_results(fleet, results)
     fleet.resize(1)
+    expect_results(fleet, results)
+
+
+@pytest.mark.parametrize("accepted_loss", [Loss.RESTORE, Loss.ANY])
+def test_start_during_a_shrink_waits_for_the_store_of_the_retiring_cell(start_fleet, accepted_loss):
+    fleet = start_fleet(2, RecordingFleet)
+    results = fleet.run_calls()
+    fleet.apply_sizes([CellSize("sqlite", 1, 1, 1), CellSize("sqlite", 0, 1, 0)])
+    fleet.stop()
+    fleet.start(0, ["store"])
+    fleet.simulation.call_at(fleet.simulation.now + 100, fleet.start, 1, ["store"])
+    fleet.run_command(
+        prepare_local_stores(fleet.config, fleet.config_path, False, accepted_loss, str)
+    )
+    fleet.start()
     expect_results(fleet, results)

@@ -33,7 +33,7 @@ class RecoveryOptions:
     accepted_loss: Loss = Loss.NONE
     lost_cells: Collection[int] = ()
     gives_up_retired_cells: bool = False
-    """Whether a silent cell counts as lost if the configuration gives it no shards."""
+    """Whether a cell without shards in the configuration is lost after `timeout_s` of silence."""
     timeout_s: float = STORE_TIMEOUT_S
 
 
@@ -123,20 +123,31 @@ class _Recovery:
         required_cells = set(filter(self._config.get_shard_count, listed_cells))
         self._states = await stores.read_states(required_cells)
         self._states |= await self._read_optional_states(listed_cells - required_cells)
-        for slot_map in stores.decode_slot_maps(self._states).values():
+        awaited_cells = {*self._states, *options.lost_cells}
+        while missing_cells := self._list_absent_cells() - awaited_cells:
+            awaited_cells |= missing_cells
+            await asyncio.gather(*map(self._wait_for_retired_store, sorted(missing_cells)))
+        self._lost_cells = sorted(self._list_absent_cells())
+
+    def _list_absent_cells(self) -> set[int]:
+        """Return the cells that have slots in the latest map, and whose stores are not read."""
+        for slot_map in self._stores.decode_slot_maps(self._states).values():
             self._observe_map(slot_map)
-        known_cells = set(filter(self._known_map.has_slots, self._known_map.cells))
-        self._lost_cells = sorted(known_cells - self._states.keys())
-        missing_cells = set(self._lost_cells).difference(options.lost_cells)
-        if options.gives_up_retired_cells or not missing_cells:
-            return
-        if unlisted_cells := missing_cells - stores.cells:
+        return set(filter(self._known_map.has_slots, self._known_map.cells)) - self._states.keys()
+
+    async def _wait_for_retired_store(self, cell: int) -> None:
+        """The configuration retires a cell when its resize begins, so it can have all the data."""
+        if cell in self._stores.cells:
+            try:
+                self._states.update(await self._stores.read_states([cell]))
+            except SilentStoreError:
+                if not self._options.gives_up_retired_cells:
+                    raise
+        elif not self._options.gives_up_retired_cells:
             raise ConfigError(
-                f"the slot map has cell {min(unlisted_cells)}, but the configuration has no store "
-                f"for it; add it, or give up its programs with --lost-cell {min(unlisted_cells)}"
+                f"the slot map has cell {cell}, but the configuration has no store for it; add "
+                f"it, or give up its programs with --lost-cell {cell}"
             )
-        self._states |= await stores.read_states(missing_cells)
-        self._lost_cells = sorted(known_cells - self._states.keys())
 
     async def _read_optional_states(self, cells: Collection[int]) -> dict[int, StoreState]:
         states: dict[int, StoreState] = {}
