@@ -89,6 +89,27 @@ def test_previous_response_continues_across_models(fleet):
     assert fleet.count_requests() == {"large": 2, "small": 2}
 
 
+@pytest.mark.parametrize("cause", ["instructions", "successor", "fork"])
+def test_follow_up_with_a_copied_prompt_keeps_the_model_of_its_response(fleet, cause):
+    def create_response(call_id, session_id="s", **fields):
+        body = {"input": call_id, "max_output_tokens": 20} | fields
+        headers = {"X-Call-Id": call_id, "X-Session-Id": session_id}
+        return fleet.http.post("/v1/responses", json=body, headers=headers).raise_for_status()
+
+    fleet.start(ALIASES)
+    create_response("first", model="large")
+    # A reply without a call of an offered tool ends the program.
+    tools = [{"type": "function", "name": "run", "parameters": {}}] * (cause == "successor")
+    parent = create_response("parent", model="small", tools=tools)
+    fields = {"previous_response_id": parent.json()["id"]}
+    if cause != "successor":
+        fields |= {"session_id": "other"} if cause == "fork" else {"instructions": "Be brief."}
+    response = create_response("child", **fields).json()
+    assert response["model"] == "small"
+    assert create_response("child", **fields).json() == response
+    assert fleet.count_requests() == {"large": 1, "small": 2}
+
+
 @pytest.mark.parametrize("instructions", [None, "Be brief."])
 def test_resubmitted_response_outlives_its_parents_text_under_a_moved_alias(fleet, instructions):
     def create_response(**fields):

@@ -96,11 +96,13 @@ def test_call_id_and_follow_ups_keep_the_adapter(fleet):
     assert put_call(fleet, "tuned", model="sql").json() == calls[0].json()
 
 
-def test_response_without_a_model_continues_the_adapter_of_the_previous_one(fleet):
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_response_without_a_model_continues_the_adapter_of_the_previous_one(fleet, has_successor):
     (server,) = fleet.create_servers(1)
     server.adapters = [ADAPTER]
     fleet.start()
     url, body = f"{fleet.cluster.url}/v1/responses", {"input": "task", "max_output_tokens": 16}
+    body["tools"] = [{"type": "function", "name": "run", "parameters": {}}] * has_successor
     first = httpx.post(url, json=body | {"model": "sql"}, timeout=TIMEOUT_S).json()
     httpx.post(url, json=body | {"previous_response_id": first["id"]}, timeout=TIMEOUT_S)
     assert list_requested_models(server, "task") == ["sql", "sql"]
