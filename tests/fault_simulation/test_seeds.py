@@ -61,10 +61,10 @@ def charge_only_reported_work(monkeypatch):
 def ignore_epochs(monkeypatch):
     write_batch = SqliteDatabase._write_batch
 
-    def write_unfenced(database, batch):
+    def write_unfenced(database, batch, recovery_version):
         if not batch.results and not batch.prompts:
             [(batch.epoch,)] = database._execute("SELECT epoch FROM shards")
-        return write_batch(database, batch)
+        return write_batch(database, batch, recovery_version)
 
     monkeypatch.setattr(SqliteDatabase, "_write_batch", write_unfenced)
 

@@ -26,6 +26,7 @@ from tests.operations.helpers import (
     get_response,
     read_deploy_file,
     run_chain,
+    run_plas,
     signal_process,
     submit_call,
     write_settings,
@@ -176,6 +177,7 @@ def test_the_systemd_units_start_and_reload_a_cluster(start_process, tmp_path, c
             "engine": "",
         }
         processes = [units.start_unit("plas@.service", options[role], role) for role in options]
+        run_plas("init", "--config", config_path).check_returncode()
     with create_status_client("tenant-key", None) as client:
         wait_until(lambda: is_serving(client, f"http://{gateway}", 1))
     config_path.write_text(config_path.read_text().replace("tenant-key", "new-key"))

@@ -12,6 +12,8 @@ from plas.admin.initialize import initialize_fleet
 from plas.admin.recover import RecoveryOptions, recover_fleet
 from plas.admin.recovery_plan import Loss
 from plas.client import Client
+from plas.deploy.status_client import create_status_client
+from plas.launcher.readiness import is_serving
 from plas.runtime.config import CellSettings, ClusterConfig, StoreMemberSettings
 from plas.runtime.ports import PortReservations
 from plas.scheduler.server import upgrade
@@ -72,6 +74,8 @@ class Fleet(ExitStack):
         assert "acquired shard" not in (self.directory / "roles.log").read_text()
 
     def run_call(self, program_id):
+        with create_status_client(None, None) as client:
+            wait_until(lambda: is_serving(client, f"http://{self.gateway}", 1))
         with Client(f"http://{self.gateway}") as client:
             return run_chain(client, program_id, 1)
 

@@ -62,6 +62,8 @@ def remove_checksums(path, schema_version):
     statement = "UPDATE {} SET {} = NULL" if schema_version == 12 else "ALTER TABLE {} DROP {}"
     with closing(sqlite3.connect(path)) as connection, connection:
         connection.execute("ALTER TABLE shards DROP checksum")
+        for column in ("hold_version", "is_held"):
+            connection.execute(f"ALTER TABLE layout DROP {column}")
         for table, column in columns.items():
             connection.execute(statement.format(table, column))
         connection.execute("UPDATE layout SET schema_version = ?", (schema_version,))
