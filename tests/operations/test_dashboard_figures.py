@@ -94,7 +94,7 @@ def test_no_figure_is_marked_without_a_fault(start_cluster, page):
     expect(page.locator("#timeline-summary")).to_contain_text("2 calls")
     expect(get_total(page, "Cache hit rate")).to_contain_text("%")
     expect(get_total(page, "Calls completed")).to_have_text("2")
-    assert not re.search("[≥≈]|Partial", page.locator("main").inner_text())
+    assert not re.search("[≥≈]|[Pp]artial", page.locator("main").inner_text())
 
 
 def test_the_wait_before_a_promotion_is_queueing(start_cluster, tmp_path, page):

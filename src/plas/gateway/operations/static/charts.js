@@ -93,7 +93,8 @@ export function drawTimeSeries(container, samples, nowS, series, partialKey, min
   const plot = new Plot(container, 160, ticks, formatTick);
   const spanS = Math.max(30, nowS - (samples[0]?.time_unix_s ?? nowS));
   const locate = (timeS) => Math.min(1, Math.max(0, 1 - (nowS - timeS) / spanS));
-  const partialRuns = splitIntoRuns(samples, (sample) => sample[partialKey]);
+  const hasStarted = (sample) => sample !== samples[0] || sample[series[0].key] !== null; // A first sample has no rates.
+  const partialRuns = splitIntoRuns(samples, (sample) => sample[partialKey] && hasStarted(sample));
   for (const run of partialRuns) {
     const range = [locate(run[0].time_unix_s - 1.5), locate(run.at(-1).time_unix_s + 1.5)];
     plot.addBar(range, [0, ticks.at(-1)], PARTIAL.color, PARTIAL.label);

@@ -12,7 +12,7 @@ const PHASES = {
   recovery: { label: "earlier attempts and commits", color: "purple" },
   engine_queue: { label: "engine queue", color: "amber" },
   running: { label: "on an engine", color: "blue" },
-  client: { label: "client and tools", color: "blank" },
+  client: { label: "client, tools and resubmissions", color: "blank" },
 };
 
 const sumPhases = (item) => Object.values(item.phases_s).reduce((total, seconds) => total + seconds, 0);
@@ -67,7 +67,7 @@ export function drawTimeline(programId, timeline, otherTenants) {
     ({ label: `${PHASES[phase].label}: ${formatSeconds(seconds)}`, color: PHASES[phase].color }));
   legend.push({ label: `completed calls that were promoted: ${calls.filter((call) => call.was_promoted).length}`, color: "teal" });
   if (calls.some((call) => call.status !== "completed" && call.phases_s.running)) {
-    legend.push({ label: "the time on an engine of an open or cancelled call includes its engine queue", color: "blue" });
+    legend.push({ label: "includes the engine queue of calls that have not completed", color: "blue" });
   }
   getElement("timeline-summary").textContent = describeProgram(programId, timeline, otherTenants);
   container.replaceChildren(plot.svg, createLegend(legend));
