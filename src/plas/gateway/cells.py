@@ -134,6 +134,7 @@ class CellLinks:
                 self._map_request,
             ),
         )
+        link.directory.is_gateway = self._own_role == "gateway"
         return link
 
     async def _find_map(self) -> None:

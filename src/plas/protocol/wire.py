@@ -52,6 +52,8 @@ class Ping(Message):
     """Equal on the connections of one node, which can know a scheduler under two addresses."""
     listener_id: str = ""
     """Equal for gateways that share all their ports. Empty for a node that shares none."""
+    is_gateway: bool = False
+    """Commands and starting schedulers have the role `remote` too, but serve no client."""
 
 
 class WatchConnection(Message):

@@ -83,8 +83,8 @@ class Directory:
     ) -> None:
         """`addresses` are tried beside those of `config` and `slot_maps` until one answers."""
         self.role = role
-        self.listener_id = ""
-        """That of `Ping`."""
+        self.listener_id, self.is_gateway = "", False
+        """Those of `Ping`."""
         self._config = config
         self._cell = cell
         self._slot_maps = slot_maps
@@ -185,6 +185,7 @@ class Directory:
         if (offset_s := self._clock_offsets_s.get(connection)) is not None:
             ping.echoed_at = time.monotonic() + offset_s
         ping.node_id, ping.listener_id = self._node_id, self.listener_id
+        ping.is_gateway = self.is_gateway
         ping.positions = [
             ShardPosition(shard, owner.recovery_version, owner.epoch, owner.commit_number)
             for shard, owner in self._owners.items()

@@ -70,7 +70,7 @@ class Peers:
     def hears_gateway(self, tick_s: float) -> bool:
         """Return whether a gateway of any cell is responsive. Other cells' gateways ping rarely."""
         return any(
-            ping.role in ("gateway", "remote")
+            ping.is_gateway
             and connection.silent_ticks <= ping.interval_s / tick_s + RESPONSIVE_SILENT_TICKS
             for connection, ping in self.pings.items()
         )
