@@ -4,6 +4,7 @@ import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import httpx
@@ -11,7 +12,7 @@ import httpx
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S, HOST_TIMEOUT_S
 from plas.runtime.ports import PortReservations
 from tests.engine.helpers import TIMEOUT_S, wait_until
-from tests.models.fleet import ALIASES, REPOINTED_ALIASES
+from tests.models.fleet import ALIASES, REPOINTED_ALIASES, SIMULATED_MODELS, build_messages
 from tests.operations.helpers import PLAS, run_plas, signal_process
 
 
@@ -85,3 +86,19 @@ def test_cells_with_engines_of_different_models_agree_on_one(fleet, tmp_path):
     [model] = fleet.list_models()
     assert {fleet.send_chat("large").json()["model"] for _ in range(30)} == {model}
     assert fleet.http.get("/v1/cluster").json()["engine_count"] == 1
+
+
+def test_requests_that_wait_for_one_model_leave_gateway_capacity_to_another(fleet):
+    limit, path = 12, "/v1/programs/p/calls/c"
+    settings = f"{SIMULATED_MODELS}[gateway]\npending_request_count = {limit}\n"
+    fleet.start(settings, names=(), options=["--engines=1", "--gateways=1"])
+    body = {"model": "large", "messages": build_messages(), "simulation": {"output_tokens": 99_000}}
+    assert fleet.http.put(path, json=body).status_code == 202
+    with ThreadPoolExecutor(limit + 1) as executor:
+        polls = [executor.submit(fleet.http.get, f"{path}?wait_s=60") for _ in range(limit + 1)]
+        try:
+            wait_until(lambda: sum(poll.done() for poll in polls) > limit // 2)
+            assert fleet.send_chat("small").status_code == 200
+        finally:
+            fleet.http.post(f"{path}/cancel")
+    assert {poll.result().status_code for poll in polls} == {200, 503}

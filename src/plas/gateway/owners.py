@@ -46,6 +46,7 @@ class Owners:
         self._timers = TimerWheel(self._check_deadlines)
         self.cells = CellLinks(config, cell, self.slot_maps, self._receive, self._resend_all, role)
         self._tenant_usages: defaultdict[str, Usage] = defaultdict(Usage)
+        self._model_usages: defaultdict[str, Usage] = defaultdict(Usage)
         self.pending_count = 0
         self.buffered_bytes = 0
         self.resend_count = 0
@@ -77,25 +78,11 @@ class Owners:
     ) -> None:
         """After `wait_s`, a waiting request is replaced by one that is answered at once."""
         link, settings = self.cells.use_link(cell), self.settings
-        usage = link.usage
-        request_count, total_bytes = self.pending_count + 1, self.buffered_bytes + buffered_bytes
-        if len(self.slot_maps.current.cells) > 1:
-            # A cell's usage counts twice, so a failed cell leaves half of each limit to the others.
-            request_count += usage.request_count
-            total_bytes += usage.buffered_bytes
-        tenant_usage = operation.tenant_usage = None
+        usage, tenant_usage = link.usage, None
         if self._config.auth.api_keys and isinstance(request, Request):
-            # Likewise, one tenant leaves half of what the others do not use.
-            tenant_usage = operation.tenant_usage = self._tenant_usages[request.tenant]
-            request_count = max(request_count, self.pending_count + 1 + tenant_usage.request_count)
-            own_bytes = buffered_bytes + tenant_usage.buffered_bytes
-            total_bytes = max(total_bytes, self.buffered_bytes + own_bytes)
-        if request_count > settings.pending_request_count or total_bytes > settings.buffered_bytes:
-            raise _build_unavailable_error(
-                "gateway_overloaded",
-                f"the gateway is at its limit of {settings.pending_request_count} pending requests "
-                f"or {settings.buffered_bytes} buffered bytes",
-            )
+            tenant_usage = self._tenant_usages[request.tenant]
+        self._check_capacity(usage, tenant_usage, 1, buffered_bytes)
+        operation.tenant_usage, operation.model_usage = tenant_usage, None
         self.pending_count += 1
         self.buffered_bytes += buffered_bytes
         usage.request_count += 1
@@ -157,6 +144,39 @@ class Owners:
         for operation in list(self.cells.iterate_operations()):
             if operation.wait_deadline < math.inf:
                 self._stop_waiting(operation)
+
+    def _check_capacity(
+        self, cell_usage: Usage, tenant_usage: Usage | None, request_count: int, body_bytes: int
+    ) -> None:
+        """Raise `HttpError` unless the limits allow `request_count` and `body_bytes` more."""
+        # A cell's usage counts twice, so a failed cell leaves half of each limit to the others.
+        cell_count, cell_bytes, tenant_count, tenant_bytes = 0, 0, 0, 0
+        if len(self.slot_maps.current.cells) > 1:
+            cell_count, cell_bytes = cell_usage.request_count, cell_usage.buffered_bytes
+        if tenant_usage is not None:  # Likewise, one tenant leaves half of what others do not use.
+            tenant_count = tenant_usage.request_count
+            tenant_bytes = tenant_usage.buffered_bytes + body_bytes
+        request_count += self.pending_count + max(cell_count, tenant_count)
+        total_bytes = self.buffered_bytes + body_bytes + max(cell_bytes, tenant_bytes)
+        settings = self.settings
+        if request_count > settings.pending_request_count or total_bytes > settings.buffered_bytes:
+            raise _build_unavailable_error(
+                "gateway_overloaded",
+                f"the gateway is at its limit of {settings.pending_request_count} pending requests "
+                f"or {settings.buffered_bytes} buffered bytes",
+            )
+
+    def _charge_model(self, operation: Operation, model: str) -> None:
+        """A model's waiting requests count once more, so a stalled one leaves capacity to others.
+
+        Only the shard knows a call's model, so this can end the request of an admitted call.
+        """
+        usage = self._model_usages[model]
+        cell_usage = operation.queue.cell_usage
+        if usage.request_count:
+            self._check_capacity(cell_usage, operation.tenant_usage, usage.request_count, 0)
+        usage.request_count += 1
+        operation.model_usage = usage
 
     def _send(self, operation: Operation) -> None:
         connection = operation.connection = operation.queue.owner.connection
@@ -305,6 +325,8 @@ class Owners:
         queue.cell_usage.request_count -= 1
         if operation.tenant_usage is not None:
             operation.tenant_usage.request_count -= 1
+        if operation.model_usage is not None:
+            operation.model_usage.request_count -= 1
         operation.timer_slot.discard(operation)
         if operation.buffered_bytes:
             self._release_buffer(operation)
@@ -372,6 +394,9 @@ class Owners:
             operation.retry_key = request.retry_key
             if not reply.is_volatile:
                 self._release_buffer(operation)
+        has_choice = len(self.slot_maps.current.model_table.models) > 1
+        if has_choice and operation.model_usage is None:
+            self._charge_model(operation, reply.model)
         operation.handle_progress(reply)
 
     def _supply_prompt(self, operation: Operation) -> None:

@@ -26,6 +26,7 @@ class Operation(ABC):
         "connection",
         "is_admitted",
         "map_version",
+        "model_usage",
         "owner_epoch",
         "queue",
         "request",
@@ -53,6 +54,8 @@ class Operation(ABC):
     """That of the slot map when the request started."""
     tenant_usage: "Usage | None"
     """None without API keys, since a client can then name any tenant."""
+    model_usage: "Usage | None"
+    """Set from the call's admission on, in a fleet with several models."""
     connection: Connection | None
     unconfirmed_since: float | None
     """None while the current owner is known to hold the request."""
