@@ -55,8 +55,8 @@ takes one step whatever its alias has meant; in 0.4.0, one move doubled the medi
 - **Version 0 of the table is not good enough if the file names models.** It gives every name to the first
   model. The fleet simulation's second seed ran a call for `small` in `old`, at a shard that had not received
   the first table. A gateway whose file names a model therefore asks for version 1 at least.
-- **The earlier tables stay, as `replaced_models`.** No request reads them, but the rule for stale files below
-  does. The last 100 suffice.
+- **The earlier tables stay, as `replaced_models`.** The rule for stale files below reads them, and so does a merged
+  program: a deleted part has lost its aliases, and a call of 0.3.0 has no name. Without them, a deleted call ran again under its moved alias. The last 100 suffice.
 - **A model keeps its index**, because released response IDs contain it.
 - **`finish` and `DELETE` with `?model=` are refused for a program that has used another model.** Ignoring the
   parameter would let a released SDK with `Client(model=...)` delete more than it did.

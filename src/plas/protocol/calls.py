@@ -346,6 +346,8 @@ class CallHashes(msgspec.Struct, array_like=True, gc=False):
     parent: str | None
     digest: bytes | None
     last_segment: bytes
+    duplicates: "tuple[CallHashes, ...]" = ()
+    """The program's calls with the same ID in other models, from release 0.3.0 or 0.4.0."""
 
 
 class Reply(Message):

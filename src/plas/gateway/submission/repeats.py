@@ -21,7 +21,8 @@ def deliver_repeat(
 ) -> Steps[NoReturn]:
     """Deliver `call` if the request equals its request. Otherwise raise `rejection` or 422."""
     if call.request_hash is None:
-        yield from deliver_legacy_call(sender, call)
+        for candidate in (call, *call.duplicates):
+            yield from deliver_legacy_call(sender, candidate)
     elif sender.identify():
         if is_same_request(call.request_hash, sender.request_hash):
             sender.request_hash = call.request_hash  # It can be under another secret.

@@ -1,5 +1,6 @@
 """Decides what a `Submit` means: a known call, a rejection, or a new call."""
 
+from collections.abc import Iterable, Iterator
 from itertools import islice
 
 from plas.protocol.call_keys import hash_id
@@ -11,7 +12,7 @@ from plas.scheduler.core.call_index import get_call_digest
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import decode_summary, iterate_newest_first
 from plas.scheduler.core.state import OpenCall, Program
-from plas.scheduler.log.records import CallRecord, CallSummary, get_client_id
+from plas.scheduler.log.records import DUPLICATE_SEPARATOR, CallRecord, CallSummary, get_client_id
 
 # How many recent calls a full prompt can extend. A miss costs only a resend of the whole prompt.
 BASE_SEARCH_DEPTH = 64
@@ -39,18 +40,20 @@ class CallIdReusedError(RequestError):
     def __init__(self, program: Program, call: CallRecord | CallSummary) -> None:
         message = f"call {get_client_id(call)!r} was already submitted with another body"
         super().__init__("call_id_reused", message)
-        self._stored_call = CallHashes(
-            program.program_id,
-            call.request_hash,
-            call.body_hash,
-            call.body_mac,
-            call.parent,
-            call.digest,
-            call.segments[-SEGMENT_BYTES:],
+        self._stored_call = _describe_hashes(program, call)
+        calls = list_calls_with_id(program, get_client_id(call))
+        self._stored_call.duplicates = tuple(
+            _describe_hashes(program, other) for other in calls if other.call_id != call.call_id
         )
 
     def build_reply(self, request_id: int) -> Error:
         return Error(request_id, self.code, str(self), stored_call=self._stored_call)
+
+
+def _describe_hashes(program: Program, call: CallRecord | CallSummary) -> CallHashes:
+    hashes = call.request_hash, call.body_hash, call.body_mac
+    last_segment = call.segments[-SEGMENT_BYTES:]
+    return CallHashes(program.program_id, *hashes, call.parent, call.digest, last_segment)
 
 
 def build_read_error() -> RequestError:
@@ -75,6 +78,24 @@ def find_call(program: Program, call_id: str) -> OpenCall | CallSummary | None:
     if call_id in program.history:
         return decode_summary(program.history[call_id])
     return program.open_calls.get(call_id)
+
+
+def iterate_records(
+    program: Program, call_ids: Iterable[str]
+) -> Iterator[CallRecord | CallSummary]:
+    """Skip the IDs that the program lacks."""
+    for call in filter(None, (find_call(program, call_id) for call_id in call_ids)):
+        yield call.record if isinstance(call, OpenCall) else call
+
+
+def list_calls_with_id(program: Program, client_id: str) -> list[CallRecord | CallSummary]:
+    """Only a program that a migration has merged can have more than one."""
+    duplicate_ids = (build_duplicate_id(client_id, model) for model in program.members)
+    return list(iterate_records(program, (client_id, *duplicate_ids)))
+
+
+def build_duplicate_id(call_id: str, model: str) -> str:
+    return f"{call_id}{DUPLICATE_SEPARATOR}{model}"
 
 
 def find_submitted_call(program: Program, request: Submit) -> OpenCall | CallSummary | None:
