@@ -223,3 +223,23 @@ def test_random_calls_end_after_their_dependencies(seed):
     sequences = {c.call_id: c.sequence for c in harness.send(calls.GetResults, 0, 100)[0].calls}
     assert sorted(sequences.values()) == list(range(1, 61))
     assert all(sequences[a] < sequences[b] for b, items in dependencies.items() for a in items)
+
+
+def test_call_without_a_name_follows_a_retirement_to_the_successor_not_to_a_side_model(harness):
+    harness.run_call("main", "agent")
+    harness.run_call("side", "haiku")
+    harness.run_call("unnamed", "", parent="main")
+    retired, new = ModelEntry("large", (), False, True), ModelEntry("new", ("agent",), False)
+    harness.set_models(retired, SMALL, new)
+    harness.add_host(model="new")
+    for index, fields in enumerate(({}, {"parent": "main"}, {"parent": "unnamed"})):
+        assert harness.run_call(f"c{index}", "", **fields) == "new"
+        harness.run_call(f"named{index}", "agent")  # This binds the alias to the new model.
+    assert harness.run_call("c3", "", parent="side") == "small"
+
+
+def test_call_without_a_name_is_rejected_if_its_retired_model_has_no_successor(harness):
+    harness.run_call("main", "large")
+    harness.run_call("side", "haiku")
+    harness.set_models(ModelEntry("large", (), False, True), SMALL, ModelEntry("new", (), False))
+    assert harness.call("next", "").code == "model_not_found"

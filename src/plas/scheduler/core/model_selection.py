@@ -1,18 +1,20 @@
 """Resolves the model name of a request for one program."""
 
 from collections.abc import Iterator
-from itertools import chain
+from itertools import chain, islice
 
 from plas.protocol.call_keys import hash_id
 from plas.protocol.calls import Submit
 from plas.scheduler.core.state import ANY_ALIAS, OpenCall, Program
-from plas.scheduler.core.submission import RequestError, find_call
-from plas.scheduler.log.records import CallSummary
+from plas.scheduler.core.submission import RequestError, iterate_records
+from plas.scheduler.log.records import CallRecord, CallSummary
 from plas.scheduler.pools.pool import ModelPool
 from plas.scheduler.pools.registry import ModelPools
 
 MAX_ALIAS_COUNT = 64
 """Limits `Program.alias_models`, which each log entry of the program repeats."""
+NAME_SEARCH_DEPTH = 8
+"""How many of a program's first calls to a retired model can tell the name of its successor."""
 
 
 def select_pool(pools: ModelPools, program: Program, request: Submit) -> ModelPool:
@@ -26,7 +28,8 @@ def select_variant(pool: ModelPool, program: Program, request: Submit, now: floa
     """Return the variant of `pool` for a new call, or "". Raises `RequestError`."""
     if not (variants := pool.engines.variants):
         return ""
-    name = request.model_name or _find_implied_variant(pool, program, request)
+    origin = None if request.model_name else _find_origin(program, request)
+    name = origin.variant if origin else request.model_name
     if name not in variants:
         return ""
     if not variants.is_expected(name, now):
@@ -109,43 +112,57 @@ def _build_reuse_error(request: Submit, model: str) -> RequestError:
     return RequestError("call_id_reused", message)
 
 
-def _find_implied_variant(pool: ModelPool, program: Program, request: Submit) -> str:
-    """Return the variant of the call's parent or dependency, or else its program's first."""
-    call_ids = filter(None, (request.parent, *request.depends_on))
-    for call_id in chain(call_ids, program.history, program.open_calls):
-        if (call := find_call(program, call_id)) is not None:
-            known = call.record if isinstance(call, OpenCall) else call
-            if known.model in ("", pool.model):
-                return known.variant
-    return ""
-
-
 def _get_bound_model(program: Program, name: str) -> str | None:
     return program.alias_models.get(name, program.alias_models.get(ANY_ALIAS))
 
 
 def _find_pool(pools: ModelPools, program: Program, request: Submit) -> ModelPool | None:
-    if not (name := request.model_name):
-        served = filter(None, map(pools.get_served, _iterate_implied_models(program, request)))
-        return next(served, None) or _find_successor(pools, program)
+    if request.model_name:
+        return _find_named_pool(pools, program, request.model_name)
+    if len(program.members) == 1 and (pool := pools.get_served(next(iter(program.members)))):
+        return pool
+    if (origin := _find_origin(program, request)) is None:
+        return pools.resolve_name("")
+    names = _iterate_names(program, origin)
+    successors = (_find_named_pool(pools, program, name) for name in names)
+    return pools.get_served(origin.model) or next(filter(None, successors), None)
+
+
+def _find_named_pool(pools: ModelPools, program: Program, name: str) -> ModelPool | None:
     # A model's own name always selects it.
-    if pool := pools.get_served(name):
+    if name and (pool := pools.get_served(name)):
         return pool
     bound_model = _get_bound_model(program, name)
     pool = None if bound_model is None else pools.get_served(bound_model)
     return pool or pools.resolve_name(name)
 
 
-def _iterate_implied_models(program: Program, request: Submit) -> Iterator[str]:
-    """Yield the models of the call's parent, of its other dependencies, and of its program."""
-    if len(program.members) > 1:
-        for call_id in filter(None, (request.parent, *request.depends_on)):
-            if (call := find_call(program, call_id)) is not None:
-                yield (call.record if isinstance(call, OpenCall) else call).model
-    yield from program.members
+def _find_origin(program: Program, request: Submit) -> CallRecord | CallSummary | None:
+    """Return the call's parent or dependency, or else a first call of its program's first model."""
+    dependency_ids = filter(None, (request.parent, *request.depends_on))
+    first_calls = _iterate_calls(program, next(iter(program.members), ""))
+    return next(chain(iterate_records(program, dependency_ids), first_calls), None)
 
 
-def _find_successor(pools: ModelPools, program: Program) -> ModelPool | None:
-    """Return the model that now has a name which the program has used, or else the only one."""
-    names = (*program.alias_models, *program.members, "")
-    return next(filter(None, map(pools.resolve_name, names)), None)
+def _iterate_calls(program: Program, model: str) -> Iterator[CallRecord | CallSummary]:
+    records = iterate_records(program, chain(program.history, program.open_calls))
+    return (record for record in records if record.model in ("", model))
+
+
+def _iterate_names(program: Program, origin: CallRecord | CallSummary) -> Iterator[str]:
+    """Yield the names under which a call without one continues `origin`, whose model is retired.
+
+    They exclude those of the program's calls to other models, such as side calls.
+    """
+    if origin.variant:
+        yield origin.variant
+        return
+    for call in chain([origin], islice(_iterate_calls(program, origin.model), NAME_SEARCH_DEPTH)):
+        for name in program.alias_models:
+            if hash_id(name) == call.model_name_hash:
+                yield name
+    yield from (name for name, model in program.alias_models.items() if model in ("", origin.model))
+    yield origin.model
+    if origin.request_hash is None:  # Release 0.3.0 stored no `model_name_hash`.
+        yield from program.alias_models
+    yield ""
