@@ -34,10 +34,13 @@ def server():
 
 
 @pytest.mark.parametrize("step_s", [-7200, 7200])
-@pytest.mark.parametrize("role", ["gateway", "remote", "engine_host"])
-def test_retention_clock_needs_a_gateway_and_ignores_steps(server, monkeypatch, role, step_s):
+@pytest.mark.parametrize(
+    "ping",
+    [Ping(is_gateway=True), Ping("remote", is_gateway=True), Ping("remote"), Ping("engine_host")],
+)
+def test_retention_clock_needs_a_gateway_and_ignores_steps(server, monkeypatch, ping, step_s):
     server.accept_connection(connection := Connection())
-    server._handle_messages(connection, [Ping(role)])
+    server._handle_messages(connection, [ping])
     clock = server.shards[0].retention_clock
     initial_uptime_s, unix_s, monotonic_s = clock.uptime_s, time.time(), time.monotonic()
     server.store_heartbeat_at = monotonic_s + 10
@@ -45,7 +48,7 @@ def test_retention_clock_needs_a_gateway_and_ignores_steps(server, monkeypatch, 
         patches.setattr(time, "time", Mock(return_value=unix_s + step_s))
         patches.setattr(time, "monotonic", Mock(return_value=monotonic_s + 10))
         server._tick_shards(expires_programs=True)
-    assert clock.uptime_s - initial_uptime_s == (0 if role == "engine_host" else MAX_TICK_S)
+    assert clock.uptime_s - initial_uptime_s == (MAX_TICK_S if ping.is_gateway else 0)
 
 
 @pytest.mark.parametrize(("round_trip_s", "is_heard"), [(0, True), (HOST_LEASE_S, False)])
