@@ -136,6 +136,15 @@ def test_load_reports_replace_the_canary_until_they_show_a_hang(
     assert server.get_outcomes() == {0: "lost"}
 
 
+def test_prefill_progress_of_llama_cpp_replaces_the_canary(create_server):
+    server, slot = create_server("llama.cpp"), {"is_processing": True, "next_token": [{}]}
+    server.report_load = lambda: json.dumps([slot | {"n_prompt_tokens_processed": int(server.now)}])
+    server.canary_behavior = HANG
+    server.dispatch_call(0)
+    server.run_for(900)
+    assert (server.canary_times, server.get_outcomes()) == ([], {})
+
+
 @pytest.mark.parametrize("kind", REPORTING_KINDS)
 @pytest.mark.parametrize("step_s", [0.008, 0.2])
 def test_load_reports_measure_a_slow_server(create_server, kind, step_s):

@@ -66,23 +66,21 @@ def test_prompt_leaves_the_store_in_bounded_time_despite_takeovers(build_harness
 
 
 def test_replayed_bytes_do_not_grow_with_finished_programs(build_harness):
-    """The log's size follows a cycle of five programs, whose phase each new field shifts."""
-
-    def measure_log(program_count):
-        harness = build_harness(log_limits=LogLimits(compaction_interval_bytes=2000))
-        for number in range(program_count):
-            harness.program_id = f"p{number}"
-            harness.submit("a")
-            harness.host.complete_next()
-            if number >= 10:
-                harness.send(calls.FinishProgram)
-        records = harness.database.acquire_shard(0, harness.shard.epoch, 1).records
-        assert len(harness.acquire_shard(harness.shard.epoch + 1).programs.live) == 10
-        return len(records), sum(map(len, records))
-
-    record_counts, sizes = zip(*map(measure_log, range(300, 305)), strict=True)
-    assert max(record_counts) <= 40
-    assert min(sizes) < 10_000
+    """The log lists each compaction within `retained_bytes`, so that limit is scaled down too."""
+    limits = LogLimits(compaction_interval_bytes=2000, retained_bytes=20_000)
+    harness, sizes = build_harness(log_limits=limits), []
+    query = "SELECT sum(length(record)) FROM log JOIN shards ON number >= replay_start"
+    for number in range(1000):
+        harness.program_id = f"p{number:03}"
+        harness.submit("a")
+        harness.host.complete_next()
+        if number >= 10:
+            harness.send(calls.FinishProgram)
+        sizes += harness.database._execute(query).fetchone()
+    records = harness.database.acquire_shard(0, harness.shard.epoch, 1).records
+    assert sum(map(len, records)) == sizes[-1]
+    assert max(sizes[100:]) < min(1.1 * max(sizes[100:200]), 12_000)
+    assert len(harness.acquire_shard(harness.shard.epoch + 1).programs.live) == 10
 
 
 @pytest.mark.parametrize("settings", [{"idle_timeout_s": 1.0}, {"log_limits": SMALL_LIMITS}])
