@@ -175,7 +175,31 @@ def _list_messages_cases():
             build_history(USER, build_turn("assistant", build_result("a")), USER)
         ],
         "final thinking": [build_history(USER, build_turn("assistant", THINKING))],
-        "integer as a float": [build_history(USER, top_k=5.0)],
+        "coerced values": [
+            build_history(USER, top_k=5.0, max_tokens="1", stream=0, ignore_eos=None),
+        ],
+        "coerced values of a result": [build_result_history(is_error=0, status="success")],
+        "schema without type": [build_history(USER, tools=[build_tool("a", input_schema={})])],
+        "output of the model in an input": [
+            build_history(build_turn("user", THINKING, build_text("a"), build_use("a")))
+        ],
+        "only thinking in an input": [build_history(USER, build_turn("user", THINKING))],
+        "reference outside a result": [
+            build_history(
+                *(build_turn(role, REFERENCE, build_text("a")) for role in ("user", "assistant")),
+                USER,
+                build_turn("user", REFERENCE),
+                tools=(RUN, DEFERRED),
+            )
+        ],
+        "empty preamble": [build_history(USER, system=[{"type": "text", "text": ""}])],
+        "format without schema": [
+            build_history(USER, output_config={"format": {"type": "json_schema"}})
+        ],
+        "image of MCP in a result": [
+            build_result_history({"type": "image", "data": PNG, "mimeType": "image/png"}),
+            build_text_history('{"type":"image"}'),
+        ],
         "web search": [
             build_history(USER, build_turn("assistant", web_use, web_result), USER),
             build_history(USER, ASSISTANT | {"content": web_text}, USER),
@@ -256,6 +280,7 @@ def _list_responses_cases():
     search = {"type": "web_search_call", "id": "w", "status": "completed"}
     search["action"] = {"type": "search", "query": "q"}
     search_text = '{"type":"web_search_call","action":{"type":"search","query":"q"}}'
+    chat_reasoning = reasoning_part | {"text": write_text("r")}
     chat_call = {"id": "a", "type": "function", "function": {"name": "run", "arguments": "{}"}}
     return {
         "plain": [build_input(USER, answer, USER, instructions=write_text("rules"))],
@@ -264,6 +289,21 @@ def _list_responses_cases():
         "messages of chat": [
             build_input(
                 USER, ASSISTANT | {"tool_calls": [chat_call]}, build_turn("tool", tool_call_id="a")
+            )
+        ],
+        "reasoning of chat": [
+            build_input(USER, ASSISTANT | {"reasoning_content": write_text("r")}, USER),
+            build_input(USER, reasoning | {"content": [chat_reasoning]}, ASSISTANT, USER),
+        ],
+        "coerced values": [build_input(USER, max_output_tokens="16", stream=0, store="false")],
+        "null fields": [
+            build_input(
+                USER,
+                {"role": "assistant", "id": "m", "content": None},
+                call | {"role": None, "input": None},
+                output,
+                tools=[build_function("run", tools=None)],
+                text={"format": {"type": "text", "name": None}},
             )
         ],
         "leading developer": [build_input(developer, USER, instructions=write_text("rules"))],
@@ -335,6 +375,11 @@ def _list_chat_cases():
         ),
         "null arguments": build_call_chat(call | {"function": function | {"arguments": None}}),
         "empty calls": build_chat(USER, ASSISTANT | {"tool_calls": []}, USER),
+        "object as reasoning": build_chat(USER, ASSISTANT | {"reasoning": {"text": "a"}}, USER),
+        "coerced values": [
+            build_chat(USER, strict="false")[0]
+            | {"max_completion_tokens": "1", "max_tokens": 0, "stream": "False", "echo": "false"}
+        ],
         "function role": build_chat(USER, ASSISTANT, build_turn("function", name="run")),
     }
 

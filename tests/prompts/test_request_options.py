@@ -1,11 +1,14 @@
 """Options that plas cannot apply get 400, and `max_tokens: 0` only fills the cache."""
 
+import json
+
 import anthropic
 import pytest
 
 from plas.protocol import calls
 from plas.runtime.config import GatewaySettings
 from tests.gateway import conftest
+from tests.gateway.stored_calls import admit_call
 from tests.prompts.cases import SYSTEM, USER, build_function
 
 start_scripted, scripted, cluster = conftest.start_scripted, conftest.scripted, conftest.cluster
@@ -58,3 +61,30 @@ def test_max_tokens_0_fills_the_cache_and_returns_no_output(cluster, is_streamin
     assert (message.content, message.stop_reason) == ([], "max_tokens")
     assert message.usage.output_tokens == 0
     assert usage.cache_read_input_tokens > 0.9 * message.usage.input_tokens
+
+
+@pytest.mark.parametrize(
+    ("api", "fields"),
+    [
+        ("chat/completions", {"messages": [USER], "max_tokens": 5, "ignore_eos": True}),
+        ("messages", {"messages": [USER], "max_tokens": 5, "top_k": 3}),
+        ("responses", {"input": "a", "max_output_tokens": 5, "store": False}),
+    ],
+)
+def test_coerced_values_give_the_same_call(scripted, api, fields):
+    body = fields | {"temperature": 0.5, "stream": False, "echo": False, "n": 1}
+    quoted = {name: str(value) for name, value in body.items() if isinstance(value, int | float)}
+    numbers = {name: float(value) for name, value in body.items() if type(value) is int}
+    bodies = (body, body | quoted, body | numbers | {"stream": 0, "model": None})
+    assert len({admit_call(scripted, f"/v1/{api}", item)[0].body_mac for item in bodies}) == 1
+    for name in ("temperature", "stream", "echo"):
+        status, error = scripted.send("POST", f"/v1/{api}", body | {name: "a"}).read_json()
+        assert (status, name in error["error"]["message"]) == (400, True)
+
+
+def test_responses_takes_the_tool_choice_of_chat_completions(scripted):
+    choice = {"type": "function", "function": {"name": "run"}}
+    body = {"input": "a", "tools": CODEX_TOOLS[:1], "tool_choice": choice}
+    submit, response = admit_call(scripted, "/v1/responses", body)
+    assert json.loads(submit.sampling.options) == {"tool_choice": choice}
+    assert response["tool_choice"] == {"type": "function", "name": "run"}

@@ -48,6 +48,7 @@ IGNORED_FIELDS = """
     *.eager_input_streaming *.allowed_callers *.async *.output_schema
     *.caller *.toolset_name *.transformations *<text>.citations *.annotations *.logprobs
     *<thinking>.signature *<redacted_thinking>.data *.encrypted_content *<input_file>.detail
+    messages<user>.content<thinking>.thinking messages<user>.content<tool_use>.*
     input<*>.id input<*>.status input<*>.execution
     input<function_call_output>.name input<function_call_output>.namespace
 """.split()  # noqa: SIM905
@@ -116,5 +117,5 @@ def test_no_field_is_dropped_silently(server, server_cluster, api, request_type)
 
 def test_each_ignored_field_is_documented():
     section = API_PAGE.partition("### Ignored fields")[2].partition("\n#")[0]
-    names = {pattern.rpartition(".")[2] for pattern in IGNORED_FIELDS}
+    names = {pattern.rpartition(".")[2] for pattern in IGNORED_FIELDS} - {"*"}
     assert [name for name in names if f"{name}`" not in section] == []

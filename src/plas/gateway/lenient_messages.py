@@ -1,4 +1,4 @@
-"""Reads the tool calls that SGLang accepts in a history. The server gets the client's own bytes."""
+"""Reads the messages that SGLang accepts in a history. The server gets the client's own bytes."""
 
 from typing import Any
 
@@ -15,7 +15,7 @@ class _LenientFunctionCall(FunctionCall, gc=False):
             self.arguments = msgspec.json.encode(self.arguments).decode()
 
 
-class _LenientToolCall(ToolCall, gc=False, kw_only=True):
+class LenientToolCall(ToolCall, gc=False, kw_only=True):
     id: str | None = None  # type: ignore[assignment]
     function: _LenientFunctionCall
 
@@ -24,4 +24,10 @@ class _LenientToolCall(ToolCall, gc=False, kw_only=True):
 
 
 class LenientMessage(ChatMessage, gc=False):
-    tool_calls: list[_LenientToolCall] | None = None  # type: ignore[assignment]
+    tool_calls: list[LenientToolCall] | None = None  # type: ignore[assignment]
+    reasoning: Any = None
+    """Servers ignore a value that is not a string, such as the object of some proxies."""
+
+    def __post_init__(self) -> None:
+        if not isinstance(self.reasoning, str):
+            self.reasoning = None

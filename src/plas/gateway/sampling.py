@@ -101,7 +101,7 @@ _EXAMPLE_VALUES: JsonObject = {
     "array": [],
     "object": {},
 }
-_tools_message_decoder = msgspec.json.Decoder(_ToolsMessage)
+_tools_message_decoder = msgspec.json.Decoder(_ToolsMessage, strict=False)
 _encoder = msgspec.json.Encoder()
 _canonical_encoder = msgspec.json.Encoder(order="deterministic")
 

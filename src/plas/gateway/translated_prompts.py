@@ -51,7 +51,7 @@ def _depends_on_server(message: ChatMessage, previous_role: str, api: SourceApi)
     if _has_host_fields(message):
         return True
     if message.role == "system":
-        return bool(previous_role)
+        return bool(previous_role) or (api == "messages" and not message.content)
     if message.role == "assistant" and api == "responses":
         functions = [tool_call.function for tool_call in message.tool_calls or ()]
         if not all(is_json_object(function.arguments) for function in functions):

@@ -51,6 +51,7 @@ def build_responses(*items, **fields):
     return RESPONSES, {"input": list(items or TURNS)} | fields
 
 
+OUTPUT = build_tool_turn(THINKING, REFERENCE)[0]
 CASES = {
     "chat": [(CHAT, {"messages": TURNS, "tools": [CHAT_TOOL], "min_tokens": 1, "top_p": 0.5})],
     "logprobs": [(CHAT, {"messages": TURNS, "tools": [CHAT_TOOL], "logprobs": True})],
@@ -111,6 +112,16 @@ CASES = {
     "clear_at": [build_messages(USER, SYSTEM | {"clear_at": "next_user_message"}, *TURNS[1:])],
     "message_effort": [build_messages(SYSTEM | {"output_config": {"effort": "low"}}, *TURNS)],
     "result_in_output": [build_messages(USER, build_tool_turn()[1] | {"role": "assistant"}, LAST)],
+    "schema_without_type": [build_messages(tools=[TOOL | {"input_schema": {}}])],
+    "output_in_input": [build_messages(OUTPUT | {"role": "user"}, *TURNS)],
+    "output_in_system": [build_messages(OUTPUT | {"role": "system"}, *TURNS)],
+    "thinking_in_input": [build_messages(USER | {"content": [THINKING]}, *TURNS)],
+    "use_in_input": [
+        build_messages(USER, ASSISTANT, build_tool_turn()[0] | {"role": "user"}, LAST)
+    ],
+    "empty_preamble": [build_messages(system=[{"type": "text", "text": ""}])],
+    "chat_reasoning": [build_responses(USER, ASSISTANT | {"reasoning_content": "r"}, LAST)],
+    "null_output": [build_responses(USER, ASSISTANT | {"id": "m", "content": None}, LAST)],
     "deferred_function": [build_responses(tools=[FUNCTION | {"defer_loading": True}])],
     "namespace_description": [build_responses(tools=[NAMESPACE | {"description": "d"}])],
     "nested_function": [build_responses(tools=[CHAT_TOOL])],

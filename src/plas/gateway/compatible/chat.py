@@ -138,7 +138,7 @@ class ChatCompletion(msgspec.Struct, gc=False):
 
 _TEXT_CHUNK = b'%b[{"index":0,"delta":{"content":%b},"finish_reason":null}]}\n\n'
 _request_decoder = BodyDecoder(_RawChatRequest)
-_identity_decoder = msgspec.json.Decoder(ChatRequest[msgspec.Raw, msgspec.Raw])
+_identity_decoder = msgspec.json.Decoder(ChatRequest[msgspec.Raw, msgspec.Raw], strict=False)
 _tool_types_decoder = msgspec.json.Decoder(list[_ToolType] | None)
 _tool_fields_decoder = msgspec.json.Decoder(list[dict[str, msgspec.Raw]])
 _tools_decoder = msgspec.json.Decoder(list[msgspec.Raw])
@@ -233,9 +233,9 @@ def decode_chat_request(data: bytes) -> tuple[ChatRequest[msgspec.Raw, msgspec.R
     if body.user is not None:
         extensions["user"] = body.user
     limits = (body.max_completion_tokens, body.max_tokens)
-    if 0 in limits:
-        raise build_request_error("`max_tokens` and `max_completion_tokens` must not be 0")
     body.max_tokens = next((limit for limit in limits if limit not in (None, NO_TOKEN_LIMIT)), None)
+    if body.max_tokens == 0:
+        raise build_request_error("`max_tokens` and `max_completion_tokens` must not be 0")
     body.ignore_eos = bool(body.ignore_eos)
     if isinstance(body.tool_choice, ChatToolChoice):
         _apply_tool_choice(body, body.tool_choice)

@@ -1,6 +1,6 @@
 """Fields of a request that its API does not define. Servers do, so they are forwarded."""
 
-import re
+from contextlib import suppress
 from typing import Generic, TypeVar
 
 import msgspec
@@ -43,17 +43,19 @@ UNSUPPORTED_FIELDS = {
     }.items()
     for name in names.split()
 }
-_DISABLED_VALUES = (b"null", b"false", b"0", b"[]", b'{"type":"disabled"}')
+_DISABLED_VALUES: tuple[object, ...] = (None, False, [], {"type": "disabled"})
 
-_match_integral_number = re.compile(rb"(-?[1-9][0-9]*|0)\.0+").fullmatch
 _fields_decoder = msgspec.json.Decoder(dict[str, msgspec.Raw])
 _value_decoder = msgspec.json.Decoder()
 
 
 class BodyDecoder(Generic[BodyT]):
     def __init__(self, body_type: type[BodyT]) -> None:
-        """`body_type` must forbid unknown fields. A body without any is then scanned only once."""
-        self._decoder = msgspec.json.Decoder(body_type)
+        """`body_type` must forbid unknown fields. A body without any is then scanned only once.
+
+        Like the servers, it coerces values such as `"0.5"`, and takes null for an omitted field.
+        """
+        self._decoder = msgspec.json.Decoder(body_type, strict=False)
         self._field_names = frozenset(body_type.__struct_encode_fields__)
 
     def decode(self, data: bytes) -> tuple[BodyT, JsonObject]:
@@ -71,12 +73,14 @@ class BodyDecoder(Generic[BodyT]):
             value = fields.pop(name)
             if (reason := _find_rejection_reason(name)) is None:
                 extensions[name] = decode_json(_value_decoder, value, f"`{name}`")
-            elif not _is_disabled(name, bytes(value).replace(b" ", b"")):
+            elif not _is_disabled(name, value):
                 raise build_unsupported_error(name, reason)
-        for name, value in fields.items():  # Servers also take `5.0` for an integer.
-            if match := _match_integral_number(value):
-                fields[name] = msgspec.Raw(match[1])
-        return decode_json(self._decoder, msgspec.json.encode(fields), "request body"), extensions
+        data = msgspec.json.encode(remove_null_fields(fields))
+        return decode_json(self._decoder, data, "request body"), extensions
+
+
+def remove_null_fields(fields: dict[str, msgspec.Raw]) -> dict[str, msgspec.Raw]:
+    return {name: value for name, value in fields.items() if value != msgspec.Raw(b"null")}
 
 
 def build_unsupported_error(field: str, reason: str) -> HttpError:
@@ -101,8 +105,10 @@ def _find_rejection_reason(name: str) -> str | None:
     return UNSUPPORTED_FIELDS.get(name)
 
 
-def _is_disabled(name: str, value: bytes) -> bool:
-    if name in ("n", "best_of"):
-        return value in (b"null", b"1")
-    # `prompt_logprobs: 0` asks for the probability of each prompt token.
-    return value in _DISABLED_VALUES and (name, value) != ("prompt_logprobs", b"0")
+def _is_disabled(name: str, encoded_value: msgspec.Raw) -> bool:
+    value = decode_json(_value_decoder, encoded_value, f"`{name}`")
+    if name == "prompt_logprobs":  # 0 asks for the probability of each prompt token.
+        return value is None or value is False
+    with suppress(msgspec.ValidationError):
+        value = msgspec.convert(value, bool | None, strict=False)
+    return value in ((None, True) if name in ("n", "best_of") else _DISABLED_VALUES)

@@ -29,7 +29,7 @@ def find_input_tools(items: Sequence[EncodedMessage]) -> list[ResponsesTool]:
                 tools += decoded_item.tools or ()
             if decoded_item.type == "tool_search_output":  # The search has loaded its tools.
                 for entry in decoded_item.tools or ():
-                    for tool in (entry, *entry.tools):
+                    for tool in (entry, *entry.list_members()):
                         tool.defer_loading = None
     return tools
 
@@ -44,7 +44,7 @@ def _collect_names(entries: list[ResponsesTool]) -> set[tuple[str | None, str | 
     return {
         (None if tool is entry else entry.name, tool.name)
         for entry in entries
-        for tool in (entry.tools if entry.type == "namespace" else [entry])
+        for tool in (entry.list_members() if entry.type == "namespace" else [entry])
     }
 
 

@@ -9,8 +9,17 @@ import msgspec
 from plas.gateway.compatible.errors import encode_anthropic_error
 from plas.gateway.compatible.extensions import BodyDecoder
 from plas.gateway.compatible.history import detect_separator, restore_history
-from plas.gateway.compatible.messages_items import HISTORY_SEARCH, ITEM_FORMAT, InputMessage
-from plas.gateway.compatible.messages_request import MessagesRequest, translate_request
+from plas.gateway.compatible.messages_items import (
+    HISTORY_SEARCH,
+    ITEM_FORMAT,
+    InputMessage,
+    translate_tool,
+)
+from plas.gateway.compatible.messages_request import (
+    MessagesRequest,
+    ToolTranslator,
+    translate_request,
+)
 from plas.gateway.compatible.rendering import EncodedObject, Renderer, encode_arguments_object
 from plas.gateway.compatible.requests import (
     Api,
@@ -94,7 +103,7 @@ _ARGUMENTS_FIELDS = b'"type":"input_json_delta","partial_json"'
 _SIGNATURE_FIELDS = b'"type":"signature_delta","signature"'
 
 _request_decoder = BodyDecoder(_RawMessagesRequest)
-_identity_decoder = msgspec.json.Decoder(MessagesRequest[msgspec.Raw])
+_identity_decoder = msgspec.json.Decoder(MessagesRequest[msgspec.Raw], strict=False)
 _encode = msgspec.json.Encoder().encode
 
 
@@ -202,11 +211,12 @@ def decode_request(
     history: memoryview | None,
     is_whole: bool,
     item_format: ItemFormat[InputMessage] = ITEM_FORMAT,
+    translate_tool: ToolTranslator = translate_tool,
 ) -> CompletionRequest:
     body, extensions = _request_decoder.decode(data)
     items = restore_history(body.messages, history)
     conversation = Conversation(item_format, items, detect_separator(data))
-    call = translate_request(body, extensions, conversation.ends_with_output())
+    call = translate_request(body, extensions, conversation.ends_with_output(), translate_tool)
     identity = _build_identity(body, call.messages, conversation)
     conversation.translate_prompt(call, prompts, is_whole)
     if body.tool_choice is not None and body.tool_choice.type in ("tool", "any"):

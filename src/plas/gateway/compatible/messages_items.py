@@ -31,6 +31,8 @@ TOOL_STATUS_PREFIXES = {"failed": "Error: ", "running": "Still running: "}
 """Chat completions have no field for the status of a tool call, so its result's text states it."""
 WEB_TOOL_BLOCK_TYPES = ("server_tool_use", "web_search_tool_result", "web_fetch_tool_result")
 """A history from the vendor or from SGLang can hold these records of their own tools."""
+_NON_CONTENT_BLOCK_TYPES = ("thinking", "redacted_thinking", "tool_use", "tool_reference")
+"""Servers ignore these in a message, apart from an assistant's `thinking` and `tool_use`."""
 MAX_CACHE_MARKER_COUNT = 4
 """The API's limit. Clients move `cache_control` to the last turns of each request."""
 HISTORY_SEARCH = HistorySearch(b"messages", (ASSISTANT_FIELD,), MAX_CACHE_MARKER_COUNT + 2)
@@ -66,7 +68,7 @@ class ChangedTool(msgspec.Struct, gc=False):
 class Block(msgspec.Struct, gc=False, omit_defaults=True):
     """This has the fields of all types of blocks."""
 
-    type: str
+    type: str = ""
     text: str | None = None
     source: Source | str | None = None
     id: str | None = None
@@ -77,7 +79,7 @@ class Block(msgspec.Struct, gc=False, omit_defaults=True):
     tool: ChangedTool | None = None
     thinking: str | None = None
     is_error: bool | None = None
-    status: Literal["running", "completed", "failed"] | None = None
+    status: str | None = None
     title: str | None = None
     context: str | None = None
     citations: Any = None
@@ -91,7 +93,7 @@ class Block(msgspec.Struct, gc=False, omit_defaults=True):
     state_changes: Any = None
 
 
-_block_decoder = msgspec.json.Decoder(Block)
+_block_decoder = msgspec.json.Decoder(Block, strict=False)
 
 
 class MessageOutputConfig(msgspec.Struct, gc=False):
@@ -110,7 +112,8 @@ class InputMessage(msgspec.Struct, gc=False):
 def translate_tool(tool: MessagesTool, path: str) -> Tool:
     if tool.input_schema is None:
         raise build_vendor_tool_error(path, tool.type or "custom")
-    function = Function(tool.name, tool.description, tool.input_schema, tool.strict)
+    schema = tool.input_schema | {"type": tool.input_schema.get("type", "object")}
+    function = Function(tool.name, tool.description, schema, tool.strict)
     function.defer_loading = tool.defer_loading or None
     if tool.input_examples:  # Chat completions have no field for them.
         examples = f"Examples of the input: {msgspec.json.encode(tool.input_examples).decode()}"
@@ -129,23 +132,27 @@ def _append_message(messages: list[ChatMessage], message: InputMessage) -> None:
     if isinstance(message.content, str):
         messages.append(ChatMessage(message.role, message.content))
         return
-    tool_uses, other_blocks, reasoning = [], [], ""
+    other_blocks, reasoning = [], ""
     for block in message.content:
         if block.type == "tool_result" and message.role == "user":
             messages.append(_translate_tool_result(block))
-        elif block.type == "tool_use":
-            tool_uses.append(block)
-        elif block.type == "thinking" and message.role == "assistant":
+        elif block.type == "thinking":
             reasoning += block.thinking or ""
-        elif block.type != "redacted_thinking":  # Only its vendor can decrypt that.
+        elif block.type not in _NON_CONTENT_BLOCK_TYPES:
             other_blocks.append(block)
     if other_blocks or message.role == "assistant":
         messages.append(ChatMessage(message.role, translate_content(other_blocks)))
-    if reasoning:
-        append_reasoning(messages, reasoning)
-    for block in tool_uses:
-        arguments = msgspec.json.encode(block.input or {}).decode()
-        append_tool_call(messages, block.id or "", block.name or "", arguments)
+    if message.role == "assistant":
+        if reasoning:
+            append_reasoning(messages, reasoning)
+        append_tool_uses(messages, message.content)
+
+
+def append_tool_uses(messages: list[ChatMessage], blocks: list[Block]) -> None:
+    for block in blocks:
+        if block.type == "tool_use":
+            arguments = msgspec.json.encode(block.input or {}).decode()
+            append_tool_call(messages, block.id or "", block.name or "", arguments)
 
 
 def _translate_system_message(message: InputMessage) -> TranslatedMessage:
@@ -155,7 +162,9 @@ def _translate_system_message(message: InputMessage) -> TranslatedMessage:
         raise build_request_error("the `output_config` of a message can have only `effort`")
     if isinstance(content, list):
         changes = [_translate_tool_change(block, block.tool) for block in content if block.tool]
-        content = [block for block in content if not block.tool]
+        content = [
+            block for block in content if not (block.tool or block.type in _NON_CONTENT_BLOCK_TYPES)
+        ]
     return TranslatedMessage(
         "system",
         translate_content(content),
@@ -206,7 +215,8 @@ def _translate_parts(block: Block, is_result: bool) -> list[Part]:
     if block.type == "tool_reference" and is_result:  # The result of a client's tool search.
         name = block.tool_name or block.name
         return [{"type": block.type, "name": name, "text": describe_tool_reference(block)}]
-    if block.type in WEB_TOOL_BLOCK_TYPES or (is_result and block.type not in ("text", "image")):
+    is_content = block.type == "text" or (block.type == "image" and block.source is not None)
+    if block.type in WEB_TOOL_BLOCK_TYPES or (is_result and not is_content):
         return _describe_block(block)
     return [_translate_block(block)]
 
@@ -263,7 +273,7 @@ def _translate_block(block: Block) -> Part:
 
 ITEM_FORMAT = ItemFormat(
     "messages",
-    msgspec.json.Decoder(InputMessage),
+    msgspec.json.Decoder(InputMessage, strict=False),
     lambda message: message.role == "assistant",
     _append_message,
     unstable_turn_count=MAX_CACHE_MARKER_COUNT,

@@ -1,5 +1,6 @@
 """Requests of the Anthropic Messages API, and their chat completions form."""
 
+from collections.abc import Callable
 from typing import Annotated, Any, Generic, Literal
 
 import msgspec
@@ -24,11 +25,14 @@ from plas.gateway.sampling import (
     Parameters,
     Simulation,
     TokenCount,
+    Tool,
 )
 from plas.protocol.chat import ChatMessage
 
 # Claude Code starts its system prompt with this block, whose text differs in every request.
 BILLING_BLOCK_PREFIX = "x-anthropic-billing-header:"
+
+ToolTranslator = Callable[[MessagesTool, str], Tool]
 
 
 class MessagesToolChoice(msgspec.Struct, gc=False):
@@ -38,7 +42,7 @@ class MessagesToolChoice(msgspec.Struct, gc=False):
 
 
 class OutputFormat(msgspec.Struct, gc=False):
-    schema: JsonObject
+    schema: JsonObject | None = None
 
 
 class OutputConfig(msgspec.Struct, gc=False):
@@ -89,7 +93,10 @@ class MessagesRequest(msgspec.Struct, Generic[ItemT], gc=False):
 
 
 def translate_request(
-    request: MessagesRequest[msgspec.Raw], extensions: JsonObject, ends_with_output: bool
+    request: MessagesRequest[msgspec.Raw],
+    extensions: JsonObject,
+    ends_with_output: bool,
+    translate_tool: ToolTranslator = translate_tool,
 ) -> CallInput:
     """Return the call without the items of `request.messages`.
 
@@ -167,7 +174,8 @@ def _build_parameters(request: MessagesRequest[msgspec.Raw]) -> Parameters:
         if choice.disable_parallel_tool_use:
             parameters.parallel_tool_calls = False
     config = request.output_config
-    if output_format := (config.format if config else None) or request.output_format:
+    output_format = (config.format if config else None) or request.output_format
+    if output_format and output_format.schema is not None:
         json_schema = {"name": "output", "schema": output_format.schema}
         parameters.response_format = {"type": "json_schema", "json_schema": json_schema}
     return parameters

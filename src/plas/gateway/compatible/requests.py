@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from plas.gateway.compatible.content import MessageBuffer
+from plas.gateway.compatible.extensions import remove_null_fields
 from plas.gateway.compatible.history import HistorySearch
 from plas.gateway.compatible.rendering import Renderer
 from plas.gateway.context import Gateway
@@ -103,5 +104,5 @@ class Api:
         """A conversation that is too dense to decode is omitted, and then selects no program."""
         fields = msgspec.structs.asdict(decode_json(self._fields_decoder, body, "request body"))
         fields = {name: raw for name, raw in fields.items() if raw and not is_too_dense(bytes(raw))}
-        fields.setdefault(self._array_name, [{"role": "user", "content": ""}])
-        return self._decode_identity(msgspec.json.encode(fields))
+        defaults = {self._array_name: [{"role": "user", "content": ""}]}
+        return self._decode_identity(msgspec.json.encode(defaults | remove_null_fields(fields)))

@@ -52,7 +52,7 @@ class _RawResponsesRequest(ResponsesRequest[msgspec.Raw], forbid_unknown_fields=
 
 
 _request_decoder = BodyDecoder(_RawResponsesRequest)
-_identity_decoder = msgspec.json.Decoder(ResponsesRequest[msgspec.Raw])
+_identity_decoder = msgspec.json.Decoder(ResponsesRequest[msgspec.Raw], strict=False)
 _IDENTITY_FORMAT = replace(ITEM_FORMAT, append_item=append_tagged_item)
 
 

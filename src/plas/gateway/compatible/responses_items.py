@@ -22,10 +22,11 @@ from plas.gateway.compatible.history import ASSISTANT_FIELD, HistorySearch
 from plas.gateway.compatible.responses_tools import TOOL_SEARCH, ResponsesTool, qualify_name
 from plas.gateway.compatible.turns import ItemFormat
 from plas.gateway.errors import build_request_error
+from plas.gateway.lenient_messages import LenientToolCall
 from plas.gateway.sampling import (
     JsonObject,
 )
-from plas.protocol.chat import ChatMessage, ToolCall
+from plas.protocol.chat import ChatMessage
 from plas.protocol.translation import TranslatedMessage
 
 # The last turn must follow the history, and its output can be several items.
@@ -65,13 +66,13 @@ class InputItem(msgspec.Struct, gc=False):
     """This has the fields of messages, reasoning, and tool calls and their outputs."""
 
     type: str | None = None
-    role: Literal["user", "assistant", "system", "developer", "tool"] = "user"
+    role: Literal["user", "assistant", "system", "developer", "tool"] | None = None
     content: str | list[InputPart] | None = None
     call_id: str | None = None
     name: str | None = None
     namespace: str | None = None
     arguments: Any = "{}"
-    input: str = ""
+    input: str | None = None
     output: str | list[InputPart] | None = None
     summary: list[InputPart] | None = None
     encrypted_content: str | None = None
@@ -82,9 +83,11 @@ class InputItem(msgspec.Struct, gc=False):
     action: Any = None
     results: Any = None
     """These two belong to a `web_search_call`."""
-    tool_calls: list[ToolCall] | None = None
+    tool_calls: list[LenientToolCall] | None = None
     tool_call_id: str | None = None
-    """These two belong to a message of chat completions."""
+    reasoning_content: str | None = None
+    reasoning: Any = None
+    """These four belong to a message of chat completions."""
 
     def is_unfinished_message(self) -> bool:
         is_output = (self.type, self.role) == ("message", "assistant")
@@ -92,7 +95,7 @@ class InputItem(msgspec.Struct, gc=False):
 
     def __post_init__(self) -> None:
         self.type = self.type or "message"
-        if self.content is None and self.id and self.type == "message":
+        if self.content is None and self.id and self.type == "message" and self.role != "assistant":
             self.type = "item_reference"  # Its `type` is optional too.
 
 
@@ -106,7 +109,7 @@ def append_item(messages: MessageBuffer, item: InputItem) -> None:
     elif item.type in ("function_call", "custom_tool_call"):
         name = qualify_name(item.namespace, item.name or "")
         is_custom = item.type == "custom_tool_call"
-        arguments = encode_custom_input(item.input) if is_custom else _encode_arguments(item)
+        arguments = encode_custom_input(item.input or "") if is_custom else _encode_arguments(item)
         append_tool_call(messages, item.call_id or "", name, arguments)
     elif item.type == "tool_search_call":
         append_tool_call(messages, item.call_id or "", TOOL_SEARCH, _encode_arguments(item))
@@ -132,15 +135,18 @@ def append_item(messages: MessageBuffer, item: InputItem) -> None:
 
 def _append_message(messages: MessageBuffer, item: InputItem) -> None:
     content = _translate_content(item.content)
+    reasoning = item.reasoning_content or item.reasoning
+    if item.role == "assistant" and reasoning and isinstance(reasoning, str):
+        messages.extend_reasoning(reasoning)
     if not (item.role == "assistant" and messages and _extend_output(messages, content)):
-        role = "system" if item.role == "developer" else item.role
+        role = "system" if item.role == "developer" else item.role or "user"
         messages.append(TranslatedMessage(role, content, None, item.tool_call_id, item.name))
     if item.phase and item.role == "assistant":
         messages[-1] = message = TranslatedMessage(*msgspec.structs.astuple(messages[-1]))
         message.phase = item.phase
     for tool_call in item.tool_calls or ():
         function = tool_call.function
-        append_tool_call(messages, tool_call.id, function.name, function.arguments)
+        append_tool_call(messages, tool_call.id or "", function.name, function.arguments)
 
 
 def _encode_arguments(item: InputItem) -> str:
@@ -150,7 +156,7 @@ def _encode_arguments(item: InputItem) -> str:
 
 def _list_tool_names(tool: ResponsesTool) -> str:
     """A namespace appears once, so that the text is no longer than its item."""
-    names = ",".join(member.name for member in tool.tools)
+    names = ",".join(member.name for member in tool.list_members())
     return qualify_name(tool.name, f"{{{names}}}") if names else tool.name
 
 
@@ -189,7 +195,7 @@ def _translate_part(part: InputPart) -> Part:
 
 ITEM_FORMAT = ItemFormat(
     "input",
-    msgspec.json.Decoder(InputItem),
+    msgspec.json.Decoder(InputItem, strict=False),
     lambda item: item.type in _OUTPUT_ITEM_TYPES or item.role == "assistant",
     append_item,
     unstable_turn_count=0,

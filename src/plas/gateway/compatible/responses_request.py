@@ -48,11 +48,17 @@ class FunctionChoice(msgspec.Struct, gc=False, omit_defaults=True):
     name: str = ""
     mode: Literal["auto", "required"] | None = None
     tools: list[JsonObject] | None = None
+    function: FunctionName | None = None
+    """SGLang also accepts this form of chat completions."""
+
+    def __post_init__(self) -> None:
+        if self.function is not None:
+            self.name, self.function = self.name or self.function.name, None
 
 
 class TextFormat(msgspec.Struct, gc=False):
     type: Literal["text", "json_object", "json_schema"]
-    name: str = "output"
+    name: str | None = None
     schema: JsonObject | None = None
     description: str | None = None
     strict: bool | None = None
@@ -123,7 +129,7 @@ def iterate_tools(request: ResponsesRequest[msgspec.Raw]) -> Iterator[tuple[int,
     excess_bytes = 0
     for index, entry in enumerate(request.tools or ()):
         namespace, tools = (
-            (entry.name, entry.tools) if entry.type == "namespace" else (None, [entry])
+            (entry.name, entry.list_members()) if entry.type == "namespace" else (None, [entry])
         )
         namespace_bytes = len(msgspec.json.encode(namespace))
         excess_bytes += max(namespace_bytes - NAMESPACE_BYTES_PER_TOOL, 0) * len(tools)
@@ -244,7 +250,10 @@ def _add_text_options(text: TextConfig, parameters: Parameters, extensions: Json
         return
     parameters.response_format = {"type": text.format.type}
     if text.format.type == "json_schema":
-        json_schema = {"name": text.format.name, "schema": text.format.schema}
+        json_schema = {
+            "name": "output" if text.format.name is None else text.format.name,
+            "schema": text.format.schema,
+        }
         parameters.response_format["json_schema"] = json_schema
         # As an extension, the details leave the `body_hash` of a stored call unchanged.
         details = {"description": text.format.description, "strict": text.format.strict}

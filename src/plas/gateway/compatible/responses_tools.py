@@ -27,7 +27,7 @@ class ResponsesTool(msgspec.Struct, gc=False):
     parameters: JsonObject | None = None
     strict: bool | None = None
     format: CustomFormat | None = None
-    tools: "list[ResponsesTool]" = []
+    tools: "list[ResponsesTool] | None" = None
     execution: Any = None
     external_web_access: Any = None
     defer_loading: bool | None = None
@@ -37,6 +37,9 @@ class ResponsesTool(msgspec.Struct, gc=False):
     def __post_init__(self) -> None:
         if self.type == TOOL_SEARCH:
             self.name = TOOL_SEARCH
+
+    def list_members(self) -> "list[ResponsesTool]":
+        return self.tools or []
 
     def is_run_by_client(self) -> bool:
         is_client_search = (self.type, self.execution) == (TOOL_SEARCH, "client")

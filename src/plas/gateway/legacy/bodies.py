@@ -8,6 +8,7 @@ from xxhash import xxh3_64_hexdigest
 
 from plas.gateway.compatible.chat import ChatRequest
 from plas.gateway.compatible.history import detect_separator
+from plas.gateway.compatible.messages_items import MessagesTool, translate_tool
 from plas.gateway.compatible.messages_request import MessagesRequest
 from plas.gateway.compatible.responses_chain import decode_schema_6_id
 from plas.gateway.compatible.responses_request import (
@@ -20,7 +21,7 @@ from plas.gateway.compatible.responses_request import (
 from plas.gateway.compatible.responses_tools import OfferedTool
 from plas.gateway.errors import build_request_error
 from plas.gateway.identifiers import CHAT_PATH, MESSAGES_PATH, RESPONSES_PATH
-from plas.gateway.sampling import JsonObject
+from plas.gateway.sampling import JsonObject, Tool
 
 FORWARDED_PREFIX = "\0"
 """Hides the name of a field that its version has forwarded from the present checks."""
@@ -74,6 +75,13 @@ def revert_body(path: str, data: bytes, version: int) -> bytes:
         raise build_request_error(f"invalid request body: {error}") from None
 
 
+def translate_legacy_tool(tool: MessagesTool, path: str) -> Tool:
+    """Up to version 4, a tool of Messages was never deferred, and its schema got no `type`."""
+    translation = translate_tool(tool, path)
+    translation.function.parameters, translation.function.defer_loading = tool.input_schema, None
+    return translation
+
+
 def collect_legacy_tools(
     version: int, request: ResponsesRequest[msgspec.Raw]
 ) -> list[tuple[str, OfferedTool]]:
@@ -82,7 +90,7 @@ def collect_legacy_tools(
     for entry in request.tools or ():
         if entry.type == "namespace":
             entry.description = None
-        for tool in (entry, *entry.tools):
+        for tool in (entry, *entry.list_members()):
             tool.defer_loading = tool.function = None
     if version == 4:
         return collect_tools(request)
@@ -113,9 +121,7 @@ def _mark_forwarded_fields(path: str, fields: JsonObject, version: int) -> JsonO
 
 
 def _revert_to_version_4(path: str, fields: JsonObject) -> None:
-    """Release 0.4.0. `collect_legacy_tools` reverts the other tools of Responses."""
-    if path == MESSAGES_PATH:
-        _remove_nested_keys(fields, "tools", "defer_loading")
+    """Release 0.4.0. The functions that translate legacy tools revert their other changes."""
     if path == RESPONSES_PATH and len(_decode(fields.get("tools", b"null")) or ()) > 1:
         _filter_tools(fields, lambda tool: tool.get("external_web_access") is None)
 

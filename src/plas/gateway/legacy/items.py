@@ -28,14 +28,21 @@ def _append_message(version: int, messages: MessageBuffer, message: InputMessage
     if version <= 4:
         message.clear_at = message.output_config = None
         _revert_blocks(version, message)
-        if message.role != "user" and isinstance(blocks := message.content, list):
-            results = [block for block in blocks if block.type == "tool_result"]
-            append_item(messages, InputMessage("user", results))
-            other_blocks = [block for block in blocks if block.type != "tool_result"]
-            if message.role == "system" and not other_blocks:
-                return
-            message = InputMessage(message.role, other_blocks)
-    append_item(messages, message)
+    if version > 4 or not isinstance(blocks := message.content, list):
+        append_item(messages, message)
+        return
+    # A message of any role could hold results and tool calls, and its thinking was text.
+    results = [block for block in blocks if block.type == "tool_result"]
+    append_item(messages, InputMessage("user", results))
+    is_output = message.role == "assistant"
+    other_blocks = [
+        Block("text", block.thinking) if block.type == "thinking" and not is_output else block
+        for block in blocks
+        if block.type not in ("tool_result", "tool_use")
+    ]
+    if other_blocks or is_output:
+        append_item(messages, InputMessage(message.role, other_blocks))
+    messages_items.append_tool_uses(messages, blocks)
 
 
 def _revert_blocks(version: int, parent: InputMessage | Block) -> None:
@@ -57,6 +64,8 @@ def _revert_blocks(version: int, parent: InputMessage | Block) -> None:
 def _append_input(
     version: int, append_item: ItemAppender, messages: MessageBuffer, item: InputItem
 ) -> None:
+    if version <= 4 and item.type == "message" and item.content is None and item.id:
+        item.type = "item_reference"  # Also with the role `assistant`.
     if version <= 2 and item.type == "item_reference":  # It was a message without content.
         item = InputItem(role=item.role)
     if version <= 4:
@@ -75,6 +84,7 @@ def _append_input(
 def _revert_input(version: int, item: InputItem) -> None:
     if item.type == "message":
         item.name = item.phase = item.status = item.tool_calls = item.tool_call_id = None
+        item.reasoning = item.reasoning_content = None
     for parts in (item.content, item.output):
         for part in parts if isinstance(parts, list) else ():
             part.filename = None

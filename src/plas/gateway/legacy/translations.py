@@ -26,6 +26,7 @@ from plas.gateway.legacy.bodies import (
     find_chosen_tool,
     hash_version_1_preamble,
     revert_body,
+    translate_legacy_tool,
 )
 from plas.gateway.legacy.items import build_appender
 from plas.gateway.native_bodies import translate_call
@@ -58,7 +59,8 @@ def translate_completion(
     append_item = build_appender(path, version, references.append_item)
     if path == MESSAGES_PATH:
         item_format = replace(messages_items.ITEM_FORMAT, append_item=append_item)
-        decode = partial(messages.decode_request, item_format=item_format)
+        translate = messages_items.translate_tool if version > 4 else translate_legacy_tool
+        decode = partial(messages.decode_request, item_format=item_format, translate_tool=translate)
     elif path == RESPONSES_PATH:
         collect = collect_tools if version > 4 else partial(collect_legacy_tools, version)
         decode = partial(
