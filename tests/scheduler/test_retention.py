@@ -214,6 +214,7 @@ def test_uptime_without_retention_counts_once_retention_is_set(harness):
         (900.0, 1.0, ((100, 200), (850, 890)), 840),
         (900.0, 0.0, ((0, 700),), 880),
         (None, 0.0, (), -20),
+        (9000.0, 0.0, (), -20),
     ],
 )
 def test_rows_of_earlier_releases_keep_their_age(written_at, time_scale, outages, expected_cutoff):

@@ -16,9 +16,10 @@ class RetentionClock:
         self.uptime_s = unix_time_s if replay.uptime_s is None else replay.uptime_s
         if replay.uptime_s is None and replay.has_commits:
             time_scale = (replay.shard and replay.shard.time_scale) or time_scale
-            # A log from before 0.3.0 lacks `written_at`, so every retention period restarts.
-            stopped_at = min((replay.written_at or 0.0) / time_scale, unix_time_s)
-            self.legacy_outages += ((stopped_at, unix_time_s),)
+            # Every retention period restarts if that time is unknown. A log from before 0.3.0 lacks
+            # `written_at`, and one of 0.3.0 can have it in another `time_scale`.
+            stopped_at = (replay.written_at or 0.0) / time_scale
+            self.legacy_outages += ((stopped_at if stopped_at <= unix_time_s else 0, unix_time_s),)
 
     def advance(self, elapsed_s: float) -> None:
         self.uptime_s += min(elapsed_s, MAX_TICK_S)
