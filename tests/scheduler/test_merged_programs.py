@@ -74,5 +74,6 @@ def test_deleted_call_neither_runs_again_nor_is_replaced_by_a_duplicate(pools, n
     for request in (
         GetCall(0, 0, "t", "p", "c0", model_name="side"),
         build_submit("child", "new", parent="c0"),
+        build_submit("c0", "small", parent="c0", parent_model=name),
     ):
         assert resolve_call_ids(pools, program, request) == request

@@ -83,7 +83,7 @@ def _check_deleted_parts(pools: ModelPools, program: Program, request: CallReque
     """A deleted call must neither run again, nor be mistaken for another model's with its ID."""
     hashes = set(split_bytes(program.deleted_part_hashes, DIGEST_BYTES))
     references = [(request.call_id, request.model_name)]
-    if isinstance(request, Submit):
+    if isinstance(request, Submit) and not list_calls_with_id(program, request.call_id):
         references += ((call_id, request.model_name) for call_id in request.depends_on)
         if request.parent:
             references.append((request.parent, request.parent_model or request.model_name))
