@@ -50,7 +50,7 @@ def test_shard_has_the_engines_of_a_variant_for_as_long_as_it_needs_them():
     fleet.add_engines((1, 0), 3, variants=("sql",))
     fleet.variant_needs[0, 0] = {"sql": 2, "unloaded": 1}
     fleet.run_for(2)
-    assert fleet.reply.models[MODEL].variants == ("sql",)
+    assert fleet.reply.models[MODEL].variants == {"sql": 1000}
     assert fleet.count_loans() == 2
     assert not fleet.run_for(SETTLE_S)
     fleet.variant_needs.clear()

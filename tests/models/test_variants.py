@@ -5,10 +5,14 @@ import uuid
 import httpx
 import pytest
 
+from plas.deploy.local import LocalCluster
 from tests.engine.helpers import TIMEOUT_S, get_chunk_text, stream_chat, wait_until
+from tests.engine.mock_server import run_mock_server
 from tests.engine.server_fleet import Fleet
+from tests.operations.test_resize import resize_cluster
 
 ADAPTER = {"id": "sql", "parent": "mock"}
+MESSAGES = [{"role": "user", "content": "task"}]
 
 
 @pytest.fixture
@@ -106,3 +110,44 @@ def test_response_without_a_model_continues_the_adapter_of_the_previous_one(flee
     first = httpx.post(url, json=body | {"model": "sql"}, timeout=TIMEOUT_S).json()
     httpx.post(url, json=body | {"previous_response_id": first["id"]}, timeout=TIMEOUT_S)
     assert list_requested_models(server, "task") == ["sql", "sql"]
+
+
+def test_shards_that_a_resize_adds_know_an_unloaded_adapter(fleet):
+    (server,) = fleet.create_servers(1)
+    server.adapters = [ADAPTER]
+    fleet.start()
+    wait_until(lambda: "sql" in list_models(fleet))
+    assert put_call(fleet, "c", model="sql").json()["model"] == "sql"
+    fleet.cluster.stop()  # The host also remembers the names that its server has listed.
+    server.adapters = []
+    restarted = LocalCluster(fleet.cluster.data_dir, f"--server-url={server.url}")
+    fleet.cluster = fleet.enter_context(restarted)
+    resize_cluster(fleet.cluster.data_dir, "--shards", 3)
+    url, body = (
+        f"{fleet.cluster.url}/v1/programs",
+        {"model": "sql", "messages": MESSAGES, "max_tokens": 2},
+    )
+    for index in range(16):
+        httpx.put(f"{url}/p{index}/calls/c?wait_s=0.2", json=body, timeout=TIMEOUT_S)
+    assert not list_requested_models(server, "task")
+    server.adapters = [ADAPTER]
+    calls = (httpx.get(f"{url}/p{i}/calls/c?wait_s=60", timeout=TIMEOUT_S) for i in range(16))
+    assert {call.json()["model"] for call in calls} == {"sql"}
+    assert list_requested_models(server, "task") == ["sql"] * 16
+
+
+def test_long_prompt_for_an_adapter_runs_on_the_server_that_holds_it(fleet):
+    *short_servers, long_server = fleet.create_servers(4)
+    for server in fleet.servers:
+        server.adapters = [ADAPTER]
+    for server in short_servers:
+        server.model["max_model_len"] = 1000
+    long_server.model["max_model_len"] = 8000
+    fleet.servers.append(base_server := fleet.enter_context(run_mock_server()))
+    base_server.model["max_model_len"] = 16_000
+    fleet.start("--shards=3")
+    wait_until(lambda: is_known_to_all_shards(fleet))
+    for index in range(12):
+        response = post_chat(fleet, "sql", f"{index} " + "long " * 1000)
+        assert response.json().get("model") == "sql", response.text
+    assert post_chat(fleet, "sql", "long " * 2400).status_code == 400

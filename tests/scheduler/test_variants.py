@@ -62,3 +62,13 @@ def test_host_can_know_a_variant_before_the_shard(build_harness):
     host = harness.add_host(variants=("sql",))
     harness.advance(1, harness.host, host)
     assert host.complete_next().variant == "sql"
+
+
+def test_unloaded_variant_is_not_awaited_again_after_a_takeover(adapter_host):
+    harness = adapter_host.harness
+    adapter_host.report(EngineFailed(0))
+    harness.advance(302, harness.host, adapter_host)
+    harness.submit("c0")
+    harness.host.complete_next()
+    harness.restart()
+    assert harness.submit("c1", model_name="sql")[0].code == "model_not_found"

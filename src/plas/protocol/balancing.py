@@ -33,6 +33,8 @@ class PoolReport(msgspec.Struct, array_like=True, gc=False):
     at least that length would fill. The shortest length has the key 0, and counts all calls."""
     variant_needs: dict[str, int] = {}
     """For each variant with recent calls, the number of engines that these would fill."""
+    former_variants: dict[str, float] = {}
+    """For each variant that no engine lists any more, the model seconds that its calls may wait."""
 
 
 class ShardReport(msgspec.Struct, array_like=True, gc=False):
@@ -64,7 +66,10 @@ class ModelSummary(msgspec.Struct, array_like=True, frozen=True, gc=False):
     context_tokens: int = 0
     """The longest of their contexts."""
     has_servers: bool = False
-    variants: tuple[str, ...] = ()
+    variants: dict[str, int] = {}
+    """For each variant that they list, the longest context among the engines that do."""
+    former_variants: dict[str, float] = {}
+    """Those of all `PoolReport`s, which a shard that a resize has added cannot know otherwise."""
 
 
 class BalancerReply(Message):

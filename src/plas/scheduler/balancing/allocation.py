@@ -1,6 +1,7 @@
 """Which shards have each engine of one model, and how loaded that leaves both."""
 
 from collections.abc import Mapping
+from operator import attrgetter
 from statistics import fmean
 
 from plas.protocol.balancing import AttachedEngine, Order, PoolReport
@@ -30,6 +31,9 @@ class Allocation:
                 self._attach_engine(engine.name, shard, not engine.is_borrowed)
         self.context_tokens = max((e.context_tokens for e in self.engines.values()), default=0)
         """The longest context of all engines."""
+        by_context = sorted(self.engines.values(), key=attrgetter("context_tokens"))
+        self.variants = {name: item.context_tokens for item in by_context for name in item.variants}
+        """The `ModelSummary.variants`."""
 
     def add_order(self, name: str, target: ShardAddress, is_primary: bool = False) -> None:
         """Attach the engine `name` to `target`."""
@@ -52,14 +56,17 @@ class Allocation:
     def has_longest_context(self, shard: ShardAddress) -> bool:
         return bool(self._list_names(shard, self.context_tokens))
 
-    def list_lacking_variants(self, shard: ShardAddress) -> list[str]:
-        """Return the variants for which the shard needs more engines than it has."""
+    def list_lacking_variants(self, shard: ShardAddress) -> dict[str, int]:
+        """Return each variant for which the shard needs an engine, with its minimum context."""
         engines = [self.engines[name] for name in self.names_by_shard[shard]]
-        return [
-            variant
-            for variant, engine_count in self.variant_needs[shard].items()
-            if sum(variant in engine.variants for engine in engines) < engine_count
-        ]
+        lacking = {}
+        for variant, engine_count in self.variant_needs[shard].items():
+            lengths = [item.context_tokens for item in engines if variant in item.variants]
+            if max(lengths, default=0) < self.variants.get(variant, 0):
+                lacking[variant] = self.variants[variant]
+            elif len(lengths) < engine_count:
+                lacking[variant] = 0
+        return lacking
 
     def compute_load(self, name: str) -> float:
         """Return the demand that falls on an engine. Below 1, it has spare capacity."""

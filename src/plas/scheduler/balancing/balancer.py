@@ -158,7 +158,8 @@ class Balancer:
                 del self._reports[shard]
                 self._orders.pop(shard, None)
         reports = [self._reports[shard][0] for shard in sorted(self._reports)]
-        models = sorted({m for item in reports for m, pool in item.pools.items() if pool.engines})
+        items = (item for report in reports for item in report.pools.items())
+        models = sorted({model for model, pool in items if pool.engines or pool.former_variants})
         self._planners = {model: self._planners.get(model) or ModelPlanner() for model in models}
         self._summaries = {}
         for model, planner in self._planners.items():
@@ -166,9 +167,15 @@ class Balancer:
             allocation = Allocation({shard: pool for shard, pool in pools.items() if pool})
             engines = allocation.engines.values()
             has_servers = any(engine.is_server for engine in engines)
-            variants = tuple(sorted({name for engine in engines for name in engine.variants}))
+            former_variants: dict[str, float] = {}
+            for pool in filter(None, pools.values()):
+                former_variants = pool.former_variants | former_variants
             self._summaries[model] = ModelSummary(
-                len(engines), allocation.context_tokens, has_servers, variants
+                len(engines),
+                allocation.context_tokens,
+                has_servers,
+                allocation.variants,
+                former_variants,
             )
-            for order in planner.plan_orders(allocation, slot_map, now):
+            for order in planner.plan_orders(allocation, slot_map, now) if engines else ():
                 self._orders[order.shard].append(order)

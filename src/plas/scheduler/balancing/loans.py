@@ -33,13 +33,15 @@ def lend_missing_engines(allocation: Allocation, can_reach: CanReach) -> None:
 
 
 def lend_variant_engines(allocation: Allocation, can_reach: CanReach) -> None:
-    """Give each shard one more engine for each variant of which it has too few."""
+    """Give each shard one more engine for each variant that it lacks."""
     for shard, needs in allocation.variant_needs.items():
-        for variant in allocation.list_lacking_variants(shard) if needs else ():
+        for variant, tokens in allocation.list_lacking_variants(shard).items() if needs else ():
             candidates = [
                 item
                 for item in allocation.engines.values()
-                if variant in item.variants and item.name not in allocation.names_by_shard[shard]
+                if variant in item.variants
+                and item.context_tokens >= tokens
+                and item.name not in allocation.names_by_shard[shard]
             ]
             if candidates and len(allocation.orders) < MAX_ORDER_COUNT:
                 _lend_best_engine(allocation, shard, candidates, allocation.compute_load, can_reach)

@@ -209,7 +209,7 @@ class Lifecycle:
             return False
         engines = self._pools[call.member.model].engines
         call.min_context_tokens = engine.spec.context_tokens or self._limits.context_tokens
-        if not call.record.variant and engines.is_context_absent(call.min_context_tokens):
+        if engines.is_context_absent(call.min_context_tokens, call.record.variant):
             return True
         return engines.find_max_context_tokens(call.record.variant) > call.min_context_tokens
 

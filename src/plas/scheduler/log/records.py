@@ -283,6 +283,8 @@ class PoolRecord(Record):
     """The model time at which the last engine with `context_tokens` left, if it has."""
     variants: tuple[str, ...] = ()
     """The latest further names that the model's servers have listed."""
+    unloaded_variants: tuple[str, ...] = ()
+    """Those of `variants` whose calls no longer wait for a server."""
 
 
 class ShardRecord(Record):

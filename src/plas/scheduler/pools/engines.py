@@ -43,7 +43,7 @@ class PoolEngines:
         self.usable: dict[EngineHandle, None] = {}
         """The engines that the policy has."""
         self.fleet = ModelSummary()
-        self.variants = PoolVariants(record.variants, time_scale, now)
+        self.variants = PoolVariants(record, time_scale, now)
         self.had_servers = record.had_servers
         self.context_tokens = RecentMaximum(RESTART_TIMEOUT_S * time_scale)
         seen_at = min(record.context_lost_at or now, now)
@@ -61,6 +61,7 @@ class PoolEngines:
 
     def set_fleet(self, summary: ModelSummary, now: float) -> None:
         self.fleet, self._summarized_at = summary, now
+        self.variants.add_former_names(summary.former_variants, now)
         if summary.engine_count and not self.usable:
             self.had_servers = summary.has_servers
         self.record_engines(now)
@@ -98,10 +99,13 @@ class PoolEngines:
         lengths = (spec.context_tokens or limit_tokens for spec in specs)
         return min(max(lengths, default=limit_tokens), limit_tokens)
 
-    def is_context_absent(self, min_context_tokens: int) -> bool:
+    def is_context_absent(self, min_context_tokens: int, variant: str) -> bool:
         """Return whether only a recent engine, or another shard's, exceeds `min_context_tokens`."""
-        recent_tokens = min(self.context_tokens.get_maximum(), self._limits.context_tokens)
-        return self.find_max_context_tokens() <= min_context_tokens < recent_tokens
+        tokens = (
+            self.fleet.variants.get(variant, 0) if variant else self.context_tokens.get_maximum()
+        )
+        other_tokens = min(tokens, self._limits.context_tokens)
+        return self.find_max_context_tokens(variant) <= min_context_tokens < other_tokens
 
     def record_engines(self, now: float) -> None:
         """Remember the variants and the longest context of the current engines."""

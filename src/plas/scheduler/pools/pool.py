@@ -81,6 +81,7 @@ class ModelPool:
             context_tokens.get_maximum(),
             context_tokens.get_superseded_time(),
             self.engines.variants.logged_names,
+            self.engines.variants.unloaded_names,
         )
 
     def expects_service(self, now: float) -> bool:

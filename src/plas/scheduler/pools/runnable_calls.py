@@ -167,11 +167,11 @@ class RunnableCalls:
                 self.enqueue_call(call, now)
 
     def _is_awaiting_engine(
-        self, call: OpenCall, is_context_absent: Callable[[int], bool], now: float
+        self, call: OpenCall, is_context_absent: Callable[[int, str], bool], now: float
     ) -> bool:
-        if variant := call.record.variant:
-            return self._engines.variants.is_absent(variant, now)
-        return call.min_context_tokens > 0 and is_context_absent(call.min_context_tokens)
+        if (variant := call.record.variant) and self._engines.variants.is_absent(variant, now):
+            return True
+        return call.min_context_tokens > 0 and is_context_absent(call.min_context_tokens, variant)
 
     def _is_overdue(self, call: OpenCall, now: float) -> bool:
         return now - call.wait_started_at >= self._promotion_threshold_s

@@ -76,8 +76,10 @@ class EngineSharing:
             if engines_by_model[model] or not self._pools.is_attaching(now)
         }
         for pool in self._pools.list_served():
-            if pool.engines.variants and (engines := engines_by_model[pool.model]):
-                reports[pool.model].variant_needs = self._count_variant_needs(pool, engines)
+            if pool.engines.variants and (report := reports.get(pool.model)):
+                report.former_variants = pool.engines.variants.list_former_names(now)
+                if engines := engines_by_model[pool.model]:
+                    report.variant_needs = self._count_variant_needs(pool, engines)
         return ShardReport((cell, self._hosts.shard), reports)
 
     def apply_reply(self, reply: BalancerReply, cell: int, now: float) -> None:

@@ -5,7 +5,9 @@ A name stays a variant after its last server has dropped it, so that the model n
 """
 
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
+
+from plas.scheduler.log.records import PoolRecord
 
 RESTART_TIMEOUT_S = 300.0
 """Wall seconds for which an engine that has left still counts, so that its restart causes no
@@ -19,14 +21,15 @@ MAX_LOGGED_NAME_COUNT = 128
 
 
 class PoolVariants:
-    def __init__(self, logged_names: tuple[str, ...], time_scale: float, now: float) -> None:
+    def __init__(self, record: PoolRecord, time_scale: float, now: float) -> None:
         self.local_names: set[str] = set()
         """Those that a usable engine of the shard lists."""
         self.listed_names: set[str] = set()
         """Those that an engine of the fleet lists."""
-        self.logged_names = logged_names
-        self._deadlines = dict.fromkeys(logged_names, now + RESTART_TIMEOUT_S * time_scale)
+        self.logged_names, self.unloaded_names = record.variants, record.unloaded_variants
+        self._deadlines = dict.fromkeys(record.variants, now + RESTART_TIMEOUT_S * time_scale)
         """Until when the calls for each name wait for an engine. The latest name is the last."""
+        self._deadlines |= dict.fromkeys(record.unloaded_variants, now)
         self._engine_count = 0
         self._time_scale = time_scale
 
@@ -49,6 +52,17 @@ class PoolVariants:
         if name not in self:
             self._set_deadlines([name], now + UNLOAD_TIMEOUT_S * self._time_scale)
 
+    def list_former_names(self, now: float) -> dict[str, float]:
+        """Return the `PoolReport.former_variants`."""
+        names = (name for name in self.logged_names if name not in self.listed_names)
+        return {name: max(self._deadlines[name] - now, 0.0) for name in names}
+
+    def add_former_names(self, timeouts_s: Mapping[str, float], now: float) -> None:
+        """Learn the names that only other shards know."""
+        for name, timeout_s in timeouts_s.items():
+            if name not in self:
+                self._set_deadlines([name], now + timeout_s)
+
     def update_listing(
         self, local_names: set[str], fleet_names: Collection[str], engine_count: int, now: float
     ) -> None:
@@ -58,6 +72,7 @@ class PoolVariants:
             self._set_deadlines(sorted(changed_names), now + timeout_s * self._time_scale)
         self.local_names, self.listed_names = local_names, listed_names
         self._engine_count = engine_count
+        self.unloaded_names = tuple(n for n in self.logged_names if not self.is_expected(n, now))
 
     def _set_deadlines(self, names: Iterable[str], deadline: float) -> None:
         for name in names:
