@@ -113,10 +113,7 @@ def test_backlog_uses_the_spare_engines_of_other_cells_and_returns_them(start_fl
 
 
 @pytest.mark.parametrize("roles", [["store"], ["scheduler"]])
-def test_shared_engines_of_a_failed_cell_serve_others_and_keep_its_attempts(
-    start_fleet, roles, monkeypatch
-):
-    monkeypatch.setattr("plas.policy.policy.plan_returns", lambda *_: [])  # No move for speed.
+def test_shared_engines_of_a_failed_cell_serve_others_and_keep_its_attempts(start_fleet, roles):
     fleet = start_fleet(2, 0, 0)
     task = fleet.start_calls(fleet.list_program_ids((0, 0), 2), 4000)
     fleet.run_for(2)

@@ -6,6 +6,7 @@ import httpx
 import pytest
 
 from plas.engine.adapter.attempt import compute_call_service_us
+from plas.engine.adapter.conversation import TEMPLATE_TOKENS
 from plas.engine.adapter.health import PROBE_INTERVAL_S
 from tests.engine.helpers import TIMEOUT_S, build_request, wait_until
 from tests.engine.mock_server import CACHED_TOKENS, CONTEXT_TOKENS, build_text
@@ -168,7 +169,7 @@ def test_call_that_always_gets_429_from_a_healthy_server_fails(fleet):
     assert (call.status, "HTTP 429: mock limited" in str(call.error)) == ("failed", True)
 
 
-def test_rejected_request_is_charged_at_most_its_duration(fleet):
+def test_rejected_request_is_charged_at_most_its_duration_and_prefill(fleet):
     fleet.create_servers(1)
     fleet.start()
     started_at = time.monotonic()
@@ -178,7 +179,10 @@ def test_rejected_request_is_charged_at_most_its_duration(fleet):
     assert 0 <= (service_us - work_us) / 1e6 <= time.monotonic() - started_at
     body = {"messages": [{"role": "user", "content": "invalid"}], "stream": True}
     url, headers = f"{fleet.cluster.url}/v1/chat/completions", {"X-Program-Id": "invalid"}
-    started_at = time.monotonic()
-    assert httpx.post(url, json=body, headers=headers, timeout=TIMEOUT_S).status_code == 400
+    with httpx.Client(timeout=TIMEOUT_S) as http:  # Its creation takes longer than the request.
+        started_at = time.monotonic()
+        assert http.post(url, json=body, headers=headers).status_code == 400
+        duration_s = time.monotonic() - started_at
     service_us = fleet.client.get_program("invalid").attained_service.service_us
-    assert service_us / 1e6 <= time.monotonic() - started_at
+    prefill_us = compute_call_service_us(TEMPLATE_TOKENS + 200, 0, 1)
+    assert (service_us - prefill_us) / 1e6 <= duration_s

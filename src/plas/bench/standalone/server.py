@@ -143,6 +143,8 @@ class StandaloneEngine:
         )
 
     def _send_metrics(self, exchange: Exchange) -> None:
+        open_work = self._engine.get_work(self._clock.get_time())
+        self._deliver_reports()
         running_count, waiting_count, running_tokens = self._engine.get_load()
         spec = self._engine.spec
         values = {
@@ -152,6 +154,8 @@ class StandaloneEngine:
             "kv_cache_usage_perc": running_tokens / spec.cache_tokens,
             **{f"{name}_total": value for name, value in self._counters.items()},
         }
+        # vLLM counts each token in its step, and the adapter derives the step time from that.
+        values["generation_tokens_total"] += sum(work.decode_tokens for work in open_work)
         samples = [(name, f'model_name="{spec.model}"', value) for name, value in values.items()]
         samples.append(("cache_config_info", f'kv_cache_size_tokens="{spec.cache_tokens}"', 1))
         text = "".join(
@@ -193,6 +197,7 @@ class StandaloneEngine:
 
     def _deliver_result(self, completion: Completion, report: Finished) -> None:
         self._unstarted_streams.discard(report.attempt_id)
+        self._counters["generation_tokens"] += report.decode_tokens
         if report.outcome == "aborted":
             return
         dispatch = completion.dispatch
@@ -200,7 +205,6 @@ class StandaloneEngine:
         self._event_log.record_completion(context, completion.session_id)
         self._counters["prompt_tokens"] += dispatch.prompt_tokens + dispatch.resumed_tokens
         self._counters["prompt_tokens_cached"] += report.cached_tokens
-        self._counters["generation_tokens"] += report.decode_tokens
         completion.send_result(report)
 
 
