@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from plas.gateway import native, native_bodies
-from plas.gateway.compatible import chat, messages, models
+from plas.gateway.compatible import chat, messages, models, stored_responses
 from plas.gateway.compatible.errors import select_error_type
 from plas.gateway.compatible.messages_items import InputMessage
 from plas.gateway.compatible.messages_request import MessagesRequest
@@ -24,6 +24,7 @@ from plas.gateway.operations.usage import FILTER_NAMES, UsageResponse
 from plas.gateway.sampling import ChatTool, JsonObject
 
 _ID_SCHEMA = {"type": "string", "minLength": 1, "maxLength": MAX_ID_LENGTH, "pattern": ID_PATTERN}
+_PATH_SCHEMAS = {"response_id": {"type": "string", "pattern": "^resp_[A-Za-z0-9_-]+$"}}
 _QUERY_SCHEMAS = {
     "wait_s": {"type": "number", "minimum": 0, "maximum": native.MAX_WAIT_S, "default": 0},
     "after": {"type": "integer", "minimum": 0, "maximum": native.MAX_SEQUENCE, "default": 0},
@@ -131,6 +132,31 @@ def _list_endpoints() -> list[Endpoint]:
         _describe_completion(
             "/v1/responses", "create_response", ResponsesRequest[InputItem], Response
         ),
+        Endpoint(
+            "get",
+            stored_responses.RESPONSE_PATH,
+            "retrieve_response",
+            "Get a stored response",
+            Response,
+            (*_COMMON_ERRORS, 404, 500),
+        ),
+        Endpoint(
+            "delete",
+            stored_responses.RESPONSE_PATH,
+            "delete_response",
+            "Delete a stored response",
+            stored_responses.DeletedResponse,
+            (*_COMMON_ERRORS, 404, 500),
+        ),
+        Endpoint(
+            "post",
+            stored_responses.INPUT_TOKENS_PATH,
+            "count_input_tokens",
+            "Count the tokens of a prompt",
+            stored_responses.InputTokenCount,
+            (*_COMMON_ERRORS, 404, 413, 500),
+            ResponsesRequest[InputItem],
+        ),
         _describe_completion(
             "/v1/messages",
             "create_message",
@@ -226,7 +252,12 @@ def _describe_operation(
 
     content = describe_body(endpoint.response_type)
     parameters = [
-        {"name": name, "in": "path", "required": True, "schema": _ID_SCHEMA}
+        {
+            "name": name,
+            "in": "path",
+            "required": True,
+            "schema": _PATH_SCHEMAS.get(name, _ID_SCHEMA),
+        }
         for name in re.findall(r"\{(\w+)\}", endpoint.path)
     ]
     parameters += [

@@ -9,7 +9,7 @@ from typing import Any
 
 import msgspec
 
-from plas.gateway.compatible import chat, messages, models, responses
+from plas.gateway.compatible import chat, messages, models, responses, stored_responses
 from plas.gateway.compatible.errors import send_api_error
 from plas.gateway.context import HEALTH_PATH, Gateway
 from plas.gateway.http.exchange import Exchange, HttpError
@@ -53,9 +53,14 @@ def build_gateway(config: ClusterConfig, cell: int) -> Gateway:
     ):
         submit = partial(submit_request, gateway, api)
         gateway.router.add("POST", path, partial(pacer.dispatch, submit, on_rejection=submit))
-    count_tokens = partial(pacer.dispatch, partial(messages.count_message_tokens, gateway))
-    gateway.router.add("POST", f"{MESSAGES_PATH}/count_tokens", count_tokens)
+    for path, count in (
+        (f"{MESSAGES_PATH}/count_tokens", messages.count_message_tokens),
+        (stored_responses.INPUT_TOKENS_PATH, stored_responses.count_input_tokens),
+    ):
+        gateway.router.add("POST", path, partial(pacer.dispatch, partial(count, gateway)))
     for method, path, handler in (
+        ("GET", stored_responses.RESPONSE_PATH, stored_responses.retrieve_response),
+        ("DELETE", stored_responses.RESPONSE_PATH, stored_responses.delete_response),
         ("GET", "/v1/models", models.list_models),
         ("GET", models.MODEL_PATH, models.get_model),
         ("GET", models.NAMESPACED_MODEL_PATH, models.get_model),

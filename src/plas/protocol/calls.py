@@ -153,7 +153,7 @@ class Submit(Request):
     request_hash: bytes = b""
     """If the client chose `call_id`, a hash of the request's route and bytes."""
     response_id: bytes = b""
-    """What the ID of a response of the Responses API holds beside the IDs of program and call."""
+    """What a response of the Responses API shows of its request, which includes most of its ID."""
     ignores_idle_program: bool = False
     """The gateway has already tried the program of an `idle_program` error."""
 
@@ -177,6 +177,13 @@ class CancelCall(Request):
     model_name: str = ""
     """That of `GetCall`."""
     arrived_at: float | None = None
+
+
+class DeleteCall(CancelCall):
+    """Cancel the call, and treat it like one of a deleted program. The reply is a `CallDeleted`.
+
+    Its text stays in the prompts of its children. An inferred program ends with its last call.
+    """
 
 
 class GetResults(Request):
@@ -334,6 +341,8 @@ class Call(msgspec.Struct, array_like=True, gc=False):
     """That of the call's first `Submit`, or 0 if it precedes store schema 12."""
     response_id: bytes = b""
     """That of the call's first `Submit`, or empty if it precedes store schema 15."""
+    token_data: bytes = b""
+    """That of `Finished`."""
 
 
 class CallHashes(msgspec.Struct, array_like=True, gc=False):
@@ -358,6 +367,10 @@ class CallState(Reply):
     call: Call
     program_id: str = ""
     """The call's program. It can be empty if it is the request's."""
+
+
+class CallDeleted(Reply):
+    pass
 
 
 class Admitted(Reply):
@@ -501,6 +514,7 @@ ProgramRequest = (
     Submit
     | GetCall
     | CancelCall
+    | DeleteCall
     | GetResults
     | GetProgram
     | FinishProgram
@@ -513,6 +527,7 @@ ProgramRequest = (
 )
 AnyReply = (
     CallState
+    | CallDeleted
     | Admitted
     | PromptNeeded
     | TextDelta

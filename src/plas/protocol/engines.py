@@ -50,6 +50,8 @@ class Sampling(msgspec.Struct, array_like=True, gc=False):
     """The gateway adds the program to each tool call ID, which must leave enough space for it."""
     shares_cache: bool = False
     """The gateway has no API keys, so a real server need not separate its tenants' caches."""
+    returns_token_data: bool = False
+    """`options` ask for log probabilities or token IDs, which only real servers have."""
 
     def get_context_limit(self, current_tokens: int) -> int:
         """Return the call's limit, which a reload to `current_tokens` does not change."""
@@ -222,6 +224,10 @@ class Work(_TimedReport):
 TEXT_CHANNEL = -1
 REASONING_CHANNEL = -2
 REFUSAL_CHANNEL = -3
+LOGPROBS_CHANNEL = -4
+TOKEN_IDS_CHANNEL = -5
+PROMPT_TOKEN_IDS_CHANNEL = -6
+"""In the last three, a delta's `text` is a JSON array, and its `offset` counts elements."""
 
 
 class OutputDelta(msgspec.Struct, array_like=True, gc=False):
@@ -314,6 +320,8 @@ class Finished(Work):
     """A real server answered an earlier request of this attempt with 429 or 503."""
     variant: str = ""
     """That of `Dispatch`, which the host can have set."""
+    token_data: bytes = b""
+    """The result of `encode_token_data`, or empty without `Sampling.returns_token_data`."""
 
 
 class EngineStatus(Report):

@@ -84,7 +84,7 @@ class Completion(Operation):
             message = f"call {call.call_id!r} was cancelled during an outage; repeat the request"
             self.handle_error(HttpError(503, "call_cancelled", message, UNAVAILABLE_RETRY_AFTER_S))
         else:
-            self.handle_error(_build_call_error(call))
+            self.handle_error(build_call_error(call))
 
     def handle_progress(self, reply: Admitted | calls.TextDelta) -> None:
         if self._admitted is None and isinstance(reply, Admitted):
@@ -222,7 +222,7 @@ class ParentRead(StreamedCompletion):
             self._set_timer(start_at - time.monotonic())
 
     def handle_error(self, error: HttpError) -> None:
-        if error.code == "program_deleted" and self._renderer.is_inferred:
+        if error.code == "program_deleted":
             # Status 410 would say that the new call has run.
             error = HttpError(404, "program_not_found", error.message)
         super().handle_error(error)
@@ -250,7 +250,7 @@ def _describe_overflow(cause: str) -> str:
     return f"{find_context_overflow(max([context_tokens, *token_counts]), context_tokens)}; {cause}"
 
 
-def _build_call_error(call: Call) -> HttpError:
+def build_call_error(call: Call) -> HttpError:
     cause = call.error or ""
     if cause.startswith(CONTEXT_OVERFLOW_PREFIX):
         message = _describe_overflow(cause.removeprefix(CONTEXT_OVERFLOW_PREFIX))

@@ -26,17 +26,16 @@ from plas.gateway.compatible.requests import (
     CompletionRequest,
     RequestIdentity,
 )
-from plas.gateway.compatible.token_counts import fetch_token_count
+from plas.gateway.compatible.token_counts import count_prompt_tokens
 from plas.gateway.compatible.turns import Conversation, ItemFormat
 from plas.gateway.context import Gateway
-from plas.gateway.errors import build_request_error, decode_json
+from plas.gateway.errors import decode_json
 from plas.gateway.hashing import EncodedMessage
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.prompts import PromptEncoder
-from plas.protocol.calls import Admitted, Call, CountTokens, TextDelta, TokenCount
+from plas.protocol.calls import Admitted, Call, TextDelta
 from plas.protocol.chat import ToolCall, decode_details, get_token_count, split_refusal
 from plas.protocol.engines import REASONING_CHANNEL, REFUSAL_CHANNEL, TEXT_CHANNEL
-from plas.protocol.segments import count_tokens
 
 SIGNATURE = "unsigned"
 """Clients drop a thinking block without a signature from the history. It is never verified."""
@@ -190,18 +189,9 @@ class EmptyMessageRenderer(MessageRenderer):
 
 
 async def count_message_tokens(gateway: Gateway, exchange: Exchange) -> None:
-    """Answer with a real server's count, or else with the estimate."""
-    owners, tenant = gateway.owners, gateway.authenticator.get_tenant(exchange)
+    gateway.authenticator.get_tenant(exchange)  # Before the work of decoding.
     request = decode_request(gateway.prompts, exchange.body, None, is_whole=True)
-    submit = gateway.prompts.build_submit(tenant, "", "", request.call, is_incremental=False)
-    query = CountTokens(
-        0, 0, tenant, "", submit.content, submit.sampling.options, request.identity.model
-    )
-    reply = await fetch_token_count(owners, query, len(exchange.body))
-    assert isinstance(reply, TokenCount)
-    if reply.error:
-        raise build_request_error(reply.error)
-    token_count = reply.token_count or count_tokens(submit.segments)
+    token_count = await count_prompt_tokens(gateway, exchange, request.call, request.identity.model)
     exchange.respond(200, _encode(TokenCountResponse(token_count)))
 
 

@@ -23,6 +23,7 @@ from plas.gateway.compatible.requests import (
     RequestDecoder,
     RequestIdentity,
 )
+from plas.gateway.compatible.responses_bodies import RequestEcho
 from plas.gateway.compatible.responses_chain import (
     ResponseId,
     continue_response,
@@ -148,12 +149,25 @@ def _build_identity(
 
     return RequestIdentity(
         body.model,
-        ResponseRenderer(body, tools, response_id),
+        ResponseRenderer(body.model, _build_echo(body, tools), response_id, bool(body.stream)),
         bool(body.stream),
         translate_opening,
         conversation.translate_last_output,
         body.prompt_cache_key,
         parent,
+    )
+
+
+def _build_echo(body: ResponsesRequest[msgspec.Raw], tools: dict[str, OfferedTool]) -> RequestEcho:
+    return RequestEcho(
+        body.previous_response_id,
+        body.parallel_tool_calls is not False,
+        body.tool_choice or "auto",
+        {
+            name: (tool.namespace, tool.definition.name, tool.definition.type)
+            for name, tool in tools.items()
+            if tool.namespace or tool.definition.type != "function"
+        },
     )
 
 

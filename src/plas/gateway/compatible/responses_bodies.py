@@ -85,6 +85,16 @@ class ResponseUsage(msgspec.Struct, gc=False):
     total_tokens: int
 
 
+class RequestEcho(msgspec.Struct, gc=False, omit_defaults=True):
+    """What a response shows of its request. A stored call keeps it for a later `GET`."""
+
+    previous_response_id: str | None = None
+    parallel_tool_calls: bool = True
+    tool_choice: str | FunctionChoice = "auto"
+    translated_tools: dict[str, tuple[str | None, str, str]] = {}
+    """By the name that the model sees, the namespace, name and type of each but plain functions."""
+
+
 class Response(msgspec.Struct, gc=False):
     """`instructions` and `tools` of the request are not echoed."""
 
@@ -94,7 +104,7 @@ class Response(msgspec.Struct, gc=False):
     previous_response_id: str | None
     parallel_tool_calls: bool
     tool_choice: str | FunctionChoice
-    status: Status | Literal["failed"] = "in_progress"
+    status: Status | Literal["failed", "cancelled"] = "in_progress"
     output: list[OutputItem] = []
     usage: ResponseUsage | None = None
     error: dict[str, str] | None = None

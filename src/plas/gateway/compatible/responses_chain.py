@@ -60,6 +60,9 @@ class ResponseId(msgspec.Struct, gc=False, array_like=True):
         data = base64.urlsafe_b64encode(msgspec.msgpack.encode(fields))
         return RESPONSE_ID_PREFIX + data.decode().rstrip("=")
 
+    def locate_call(self) -> ParentCall:
+        return ParentCall(self.program_id, self.call_id, self.is_inferred, self.model_index)
+
     def encode_item_id(self, kind: str, index: int) -> str:
         """Return the ID of the output item at `index` among those of its `kind`, such as `msg`."""
         locator = ResponseId(self.program_id, self.call_id, self.is_inferred, self.is_stored)
@@ -71,11 +74,6 @@ _match_item_id = re.compile(r"(msg|rs|fc|ctc)_([A-Za-z0-9_-]+)_([0-9]{1,6})").fu
 _id_decoder = msgspec.msgpack.Decoder(ResponseId)
 _messages_decoder = msgspec.json.Decoder(list[TranslatedMessage])
 _raw_messages_decoder = msgspec.json.Decoder(list[msgspec.Raw])
-
-
-def decode_stored_id(data: bytes) -> ResponseId:
-    """Decode a `Call.response_id`."""
-    return _id_decoder.decode(data)
 
 
 def describe_preamble(keyed_hash: KeyedHash, call: CallInput, instructions: str) -> ResponseId:
@@ -154,16 +152,10 @@ def _decode_base64_id(text: str) -> bytes:
 
 def decode_parent(text: str) -> ParentCall:
     """Return the call of the response ID `text`, whether or not a new call can continue it."""
-    response_id, _ = _parse_response_id(text)
-    return ParentCall(
-        response_id.program_id,
-        response_id.call_id,
-        response_id.is_inferred,
-        response_id.model_index,
-    )
+    return parse_response_id(text)[0].locate_call()
 
 
-def _parse_response_id(text: str) -> tuple[ResponseId, str | None]:
+def parse_response_id(text: str) -> tuple[ResponseId, str | None]:
     """Return the ID, and the second result of `decode_schema_6_id` if it has that format."""
     try:
         try:
@@ -180,7 +172,7 @@ def _parse_response_id(text: str) -> tuple[ResponseId, str | None]:
 def _decode_response_id(
     text: str, next_id: ResponseId, call: CallInput, instructions: str
 ) -> ResponseId:
-    response_id, preamble_hash = _parse_response_id(text)
+    response_id, preamble_hash = parse_response_id(text)
     if preamble_hash is not None:
         if preamble_hash not in map(xxh3_64_hexdigest, (b"", call.tools_message or b"")):
             response_id.instructions_length = sys.maxsize  # They are the whole system message.

@@ -9,12 +9,14 @@ from plas.gateway.compatible.custom_tools import (
     decode_custom_input,
     is_input_unterminated,
 )
+from plas.gateway.compatible.delivery import build_call_error
 from plas.gateway.compatible.errors import StreamedError, build_openai_detail, is_context_overflow
 from plas.gateway.compatible.rendering import (
     Renderer,
     build_divergence_error,
     encode_arguments_object,
 )
+from plas.gateway.compatible.requests import ParentCall
 from plas.gateway.compatible.responses_bodies import (
     CustomToolCallItem,
     FunctionCallItem,
@@ -26,6 +28,7 @@ from plas.gateway.compatible.responses_bodies import (
     ReasoningItem,
     ReasoningText,
     Refusal,
+    RequestEcho,
     Response,
     ResponseUsage,
     Status,
@@ -35,10 +38,9 @@ from plas.gateway.compatible.responses_bodies import (
 from plas.gateway.compatible.responses_chain import (
     ResponseId,
     build_previous_response_error,
-    decode_stored_id,
 )
-from plas.gateway.compatible.responses_request import ResponsesRequest
-from plas.gateway.compatible.responses_tools import TOOL_SEARCH, OfferedTool
+from plas.gateway.compatible.responses_tools import TOOL_SEARCH
+from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import HttpError
 from plas.protocol.calls import Admitted, Call
 from plas.protocol.chat import (
@@ -49,6 +51,8 @@ from plas.protocol.chat import (
     split_refusal,
 )
 from plas.protocol.engines import REASONING_CHANNEL, REFUSAL_CHANNEL, TEXT_CHANNEL
+
+MAX_ECHO_BYTES = 1 << 20
 
 _INCOMPLETE_REASONS: dict[str | None, str] = {
     "length": "max_output_tokens",
@@ -70,31 +74,27 @@ _REFUSAL_DELTA_FORMAT = (b"refusal", b',"content_index":0')
 _PART_TYPES = {TEXT_CHANNEL: OutputText, REASONING_CHANNEL: ReasoningText, REFUSAL_CHANNEL: Refusal}
 
 _encode = msgspec.json.Encoder().encode
+_decode_stored_id = msgspec.msgpack.Decoder(tuple[ResponseId, bytes]).decode
+_decode_echo = msgspec.json.Decoder(RequestEcho).decode
 
 
 class ResponseRenderer(Renderer):
     def __init__(
-        self,
-        request: ResponsesRequest[msgspec.Raw],
-        tools: dict[str, OfferedTool],
-        response_id: ResponseId,
+        self, model: str, echo: RequestEcho, response_id: ResponseId, is_streaming: bool = False
     ) -> None:
         super().__init__()
         self.response_id = response_id
+        self._echo = echo
         self._response = Response(
             "",
             int(time.time()),
-            request.model,
-            request.previous_response_id,
-            request.parallel_tool_calls is not False,
-            request.tool_choice or "auto",
+            model,
+            echo.previous_response_id,
+            echo.parallel_tool_calls,
+            echo.tool_choice,
         )
-        self._translated_tools = {
-            name: (tool.namespace, tool.definition.name, tool.definition.type)
-            for name, tool in tools.items()
-            if tool.namespace or tool.definition.type != "function"
-        }
-        self._is_streaming = bool(request.stream)
+        self._translated_tools = echo.translated_tools
+        self._is_streaming = is_streaming
         self._event_count = 0
         self._item_indexes: dict[int, int] = {}
         """The index of the last output item of each channel."""
@@ -127,6 +127,15 @@ class ResponseRenderer(Renderer):
             output[-1].status = status
         return _encode(self._response)
 
+    def render_status(self, call: Call) -> bytes:
+        """Render `call`, which has not completed, without any output."""
+        self._identify_response(call)
+        if call.status in ("failed", "cancelled"):
+            self._response.status = call.status
+        if call.status == "failed":
+            self._response.error = _describe_failure(build_call_error(call))
+        return _encode(self._response)
+
     def render_stream_start(self, call: Admitted | Call) -> bytes:
         self._identify_response(call)
         return self._render_event("created", response=self._response) + self.render_keep_alive()
@@ -145,18 +154,12 @@ class ResponseRenderer(Renderer):
         return self._render_delta_event(self._channel, "")
 
     def render_stream_error(self, error: HttpError) -> bytes:
-        # The API has a fixed set of codes, and clients retry `server_error`.
-        code = "invalid_prompt" if error.code == "invalid_request" else "server_error"
-        message = f"{error.code}: {error.message}"
-        if is_context_overflow(error):
-            detail = build_openai_detail(error)
-            code, message = detail.code, detail.message
         events = b""
         if not self._event_count:  # SDKs require this as the first event.
             self._response.id = self.response_id.encode()
             events = self._render_event("created", response=self._response)
         self._response.status, self._response.output = "failed", []
-        self._response.error = {"code": code, "message": message}
+        self._response.error = _describe_failure(error)
         return events + self._render_event("failed", response=self._response)
 
     def adopt_translation(self, earlier: Renderer) -> None:
@@ -164,7 +167,11 @@ class ResponseRenderer(Renderer):
         self.response_id, self._translated_tools = earlier.response_id, earlier._translated_tools
 
     def encode_stored_id(self) -> bytes:
-        return msgspec.msgpack.encode(self.response_id)
+        echo = _encode(self._echo) if self.response_id.is_stored else b""
+        if len(echo) > MAX_ECHO_BYTES:
+            message = f"`tool_choice` and the names of the tools exceed {MAX_ECHO_BYTES} bytes"
+            raise build_request_error(message)
+        return msgspec.msgpack.encode((self.response_id, echo))
 
     def translate_error(self, error: HttpError) -> HttpError:
         if self._is_streaming and is_context_overflow(error):
@@ -262,7 +269,7 @@ class ResponseRenderer(Renderer):
 
     def _identify_response(self, call: Admitted | Call) -> None:
         if call.response_id:
-            self.response_id = decode_stored_id(call.response_id)
+            self.response_id = _decode_stored_id(call.response_id)[0]
         elif self.slot_maps is not None:
             table = self.slot_maps.current.model_table
             self.response_id.model_index = table.get_model_index(call.model)
@@ -342,3 +349,23 @@ class ResponseRenderer(Renderer):
         data = {"type": f"response.{event}", "sequence_number": self._event_count, **fields}
         self._event_count += 1
         return b"event: response.%b\ndata: %b\n\n" % (event.encode(), _encode(data))
+
+
+def _describe_failure(error: HttpError) -> dict[str, str]:
+    if is_context_overflow(error):
+        detail = build_openai_detail(error)
+        return {"code": detail.code, "message": detail.message}
+    # The API has a fixed set of codes, and clients retry `server_error`.
+    code = "invalid_prompt" if error.code == "invalid_request" else "server_error"
+    return {"code": code, "message": f"{error.code}: {error.message}"}
+
+
+def render_stored_response(location: ParentCall, call: Call) -> bytes | None:
+    """Return the response of `call` in its present state, or None if it lacks a `RequestEcho`."""
+    response_id, echo = _decode_stored_id(call.response_id) if call.response_id else (None, b"")
+    if not (response_id and echo):
+        return None
+    renderer = ResponseRenderer(call.model, _decode_echo(echo), response_id)
+    renderer.program_id, renderer.is_inferred = location.program_id, location.is_inferred
+    is_completed = call.status == "completed"
+    return renderer.render_response(call) if is_completed else renderer.render_status(call)

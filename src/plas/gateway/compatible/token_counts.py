@@ -5,14 +5,34 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
+from plas.gateway.context import Gateway
+from plas.gateway.errors import build_request_error
+from plas.gateway.http.exchange import Exchange
 from plas.gateway.identifiers import generate_call_id
 from plas.gateway.owners import Owners
-from plas.protocol.calls import AnyReply, CountTokens
+from plas.gateway.prompts import CallInput
+from plas.protocol.calls import AnyReply, CountTokens, TokenCount
+from plas.protocol.segments import count_tokens
 
 HEDGE_DELAY_S = 2.0
 """The next cell also gets a query that has had no reply for this long."""
 MAX_CELL_COUNT = 4
 MAX_SAMPLE_COUNT = 64
+
+
+async def count_prompt_tokens(
+    gateway: Gateway, exchange: Exchange, call: CallInput, model: str
+) -> int:
+    """Return a real server's count of the whole prompt of `call`, or else the estimate."""
+    tenant = gateway.authenticator.get_tenant(exchange)
+    submit = gateway.prompts.build_submit(tenant, "", "", call, is_incremental=False)
+    query = CountTokens(0, 0, tenant, "", submit.content, submit.sampling.options, model)
+    buffered_bytes = max(len(exchange.body), len(submit.content))
+    reply = await fetch_token_count(gateway.owners, query, buffered_bytes)
+    assert isinstance(reply, TokenCount)
+    if reply.error:
+        raise build_request_error(reply.error)
+    return reply.token_count or count_tokens(submit.segments)
 
 
 async def fetch_token_count(owners: Owners, query: CountTokens, buffered_bytes: int) -> AnyReply:

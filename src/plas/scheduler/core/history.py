@@ -19,7 +19,8 @@ decode_summary = msgspec.msgpack.Decoder(CallSummary).decode
 
 def measure_result(result: Call) -> int:
     """Return the approximate size of the encoded `result` in bytes."""
-    return RESULT_OVERHEAD_BYTES + len(result.text) + len(result.tool_calls) + len(result.reasoning)
+    output_bytes = len(result.text) + len(result.tool_calls) + len(result.reasoning)
+    return RESULT_OVERHEAD_BYTES + output_bytes + len(result.response_id) + len(result.token_data)
 
 
 def get_text_bytes(call: CallRecord | CallSummary) -> int:
@@ -35,8 +36,8 @@ def select_page(program: Program, after_sequence: int, limit: int) -> tuple[list
     """Return the IDs and size of the results that fit a page. The first one always fits."""
     result_ids: list[int] = []
     total_bytes = 0
-    summaries = islice(program.history.values(), after_sequence, after_sequence + limit)
-    for summary in map(decode_summary, summaries):
+    summaries = map(decode_summary, islice(program.history.values(), after_sequence, None))
+    for summary in islice((s for s in summaries if s.index not in program.deleted_indexes), limit):
         if result_ids and total_bytes + summary.result_bytes > MAX_PAGE_BYTES:
             break
         result_ids.append(summary.result_id)

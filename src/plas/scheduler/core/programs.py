@@ -90,6 +90,7 @@ def restore_program(
         },
         alias_models=record.alias_models,
         deleted_part_hashes=record.deleted_part_hashes,
+        deleted_indexes=record.deleted_indexes,
     )
 
 

@@ -64,6 +64,7 @@ class RequestHandler:
             calls.GetCall: self._get_call,
             calls.AbandonCall: self._abandon_call,
             calls.CancelCall: self._cancel_call,
+            calls.DeleteCall: self._delete_call,
             calls.GetResults: self._get_results,
             calls.GetProgram: self._get_program,
             calls.FinishProgram: self._finish_program,
@@ -213,15 +214,37 @@ class RequestHandler:
         call = _require_call(program, request.call_id)
         self._watch_call(program.tenant, program.program_id, call, waiter, now)
 
+    def _delete_call(
+        self, peer: int, request: calls.DeleteCall, program: Program, now: float
+    ) -> None:
+        call = _require_call(program, request.call_id)
+        self._late_changes.check_change(request)
+        submission.reserve_snapshot(self._commits, program)
+        record = call.record if isinstance(call, OpenCall) else call
+        program.deleted_indexes |= {record.index}
+        if program.is_inferred and len(program.deleted_indexes) == program.call_count:
+            self._lifecycle.delete_program(program, now)
+        elif isinstance(call, OpenCall):
+            self._lifecycle.cancel_call(call, "deleted by the client", now)
+        elif program.is_live:
+            self._commits.mark_changed(program)
+        else:
+            self._programs.unload(program, now)
+        self._abandoned.discard(program.tenant, program.program_id, record.call_id)
+        self._commits.add_reply(peer, calls.CallDeleted(request.request_id))
+
     def _get_results(
         self, peer: int, request: calls.GetResults, program: Program, now: float
     ) -> None:
         waiter = Waiter(peer, request.request_id)
+        result_ids: list[int] = []
         if request.after_sequence < len(program.history):
             scan_length = request.after_sequence // SKIPPED_SUMMARIES_PER_SCAN
+            scan_length += len(program.deleted_indexes)
             scan_length += min(request.limit, len(program.history) - request.after_sequence)
             submission.reserve_scan(self._commits, program, scan_length)
             result_ids, page_bytes = select_page(program, request.after_sequence, request.limit)
+        if result_ids:
             self._send_stored_results(
                 program.tenant,
                 program.program_id,
@@ -231,7 +254,8 @@ class RequestHandler:
                 calls.Results,
             )
         elif request.wait and (program.open_calls or program.expects_calls()):
-            self._waiters.add_result_waiter(program, waiter, request.after_sequence)
+            after_sequence = max(request.after_sequence, len(program.history))
+            self._waiters.add_result_waiter(program, waiter, after_sequence)
         else:
             self._commits.add_reply(peer, calls.Results(request.request_id, []))
 
@@ -345,4 +369,5 @@ def _require_call(program: Program, call_id: str) -> OpenCall | CallSummary:
     call = submission.find_call(program, call_id)
     if call is None:
         raise _build_unknown_call_error(program, call_id)
+    submission.check_not_deleted(program, call_id)
     return call

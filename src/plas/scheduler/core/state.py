@@ -130,6 +130,8 @@ class Program(msgspec.Struct, gc=False, eq=False):
     """The model that each alias had at the program's first use."""
     deleted_part_hashes: bytes = b""
     """What a migration has kept of deleted parts. See `merged_programs`."""
+    deleted_indexes: frozenset[int] = frozenset()
+    """The `index` of each call that a `DeleteCall` has named."""
     admissions: dict[str, bool] | None = None
     """Whether each model that was asked has admitted it. None if it was restored."""
     inherited_engines: dict[str, str] | None = None

@@ -98,11 +98,20 @@ def build_duplicate_id(call_id: str, model: str) -> str:
     return f"{call_id}{DUPLICATE_SEPARATOR}{model}"
 
 
+def check_not_deleted(program: Program, call_id: str, code: ErrorCode = "program_deleted") -> None:
+    """Raise `RequestError` with `code` if a `DeleteCall` has named the call."""
+    if not (program.deleted_indexes and (call := find_call(program, call_id))):
+        return
+    if (call.record if isinstance(call, OpenCall) else call).index in program.deleted_indexes:
+        raise RequestError(code, f"call {call_id!r} of program {program.program_id!r} was deleted")
+
+
 def find_submitted_call(program: Program, request: Submit) -> OpenCall | CallSummary | None:
     """Return the admitted call that `request` repeats, if any."""
     call = find_call(program, request.call_id)
     if call is None:
         return None
+    check_not_deleted(program, request.call_id)
     known = call.record if isinstance(call, OpenCall) else call
     if (known.body_hash, known.body_mac) != (request.body_hash, request.body_mac):
         raise CallIdReusedError(program, known)
@@ -157,6 +166,7 @@ def build_call_record(
                 "unknown_dependency",
                 f"dependency {dependency_id!r} of call {request.call_id!r} has not been admitted",
             )
+        check_not_deleted(program, dependency_id, "unknown_dependency")
     if request.base_key:
         parent = _find_base(program, request.base_key, request.is_volatile)
     elif parent is not None:

@@ -96,6 +96,7 @@ class CallRecord(Record):
         """Return the size in bytes of the fields whose size the client chooses."""
         sampling = self.sampling
         sampling_bytes = len(sampling.options) + len(sampling.simulated_tool_calls)
+        sampling_bytes += len(self.response_id)
         return sampling_bytes + len(self.segments) + sum(map(len, self.depends_on))
 
 
@@ -191,6 +192,7 @@ class ProgramRecord(Record):
     alias_models: dict[str, str] = {}
     deleted_part_hashes: bytes = b""
     has_partial_history: bool = False
+    deleted_indexes: frozenset[int] = frozenset()
 
 
 class ProgramSnapshot(Record):
