@@ -89,6 +89,33 @@ def test_former_aliases_return_only_if_a_rollback_is_allowed():
     assert find_model(propose_slot_map(build_config(a=["y"], b=[])).model_table.models, "y") == 0
 
 
+def reload_models(publisher, slot_map, config, is_requested=False):
+    publisher.replace_config(config, is_requested)
+    while proposal := publisher.propose_slot_map(slot_map, [build_shard()]):
+        slot_map = proposal
+    return slot_map
+
+
+def test_changed_key_in_a_stale_file_rolls_no_alias_back():
+    stale_config, current_config = build_config(a=["x"], b=[]), build_config(a=[], b=["x"])
+    publisher = ModelPublisher(0, stale_config)
+    slot_map = reload_models(publisher, stale_config.build_initial_map(), stale_config, True)
+    slot_map = apply_config(current_config, slot_map)
+    assert reload_models(publisher, slot_map, replace(stale_config, secret="s")) is slot_map
+    assert reload_models(publisher, slot_map, current_config) is slot_map
+    reverted_map = reload_models(publisher, slot_map, stale_config)
+    assert find_model(reverted_map.model_table.models, "x") == 0
+
+
+def test_unfinished_list_replaces_the_only_model_only_on_request():
+    slot_map = apply_config(config := build_config("a"))
+    publisher = ModelPublisher(0, config)
+    assert reload_models(publisher, slot_map, build_config(b=[])) is slot_map
+    assert list_names(reload_models(publisher, slot_map, build_config(b=[]), True)) == ["b"]
+    retired_map = reload_models(publisher, slot_map, build_config(retired="a", b=[]))
+    assert retired_map.model_table.list_served_names() == ["b"]
+
+
 @pytest.mark.parametrize("config", [build_config(), build_config("a"), build_config(b=[], c=[])])
 def test_configuration_that_omits_a_served_model_is_ignored(config):
     slot_map = apply_config(build_config(a=[], b=[]))

@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from plas.protocol import rpc
 from plas.runtime import security
 from plas.runtime.config import CellSettings, ClusterConfig, TlsSettings
-from plas.runtime.reload import reload_on_hangup
+from plas.runtime.reload import start_reloading
 from plas.runtime.security import build_credentials, build_tls_contexts, renew_credentials
 
 pytestmark = pytest.mark.anyio
@@ -58,7 +58,7 @@ def install_reload_handler(tls):
     config = ClusterConfig([CellSettings()], tls=tls)
     with patch("asyncio.get_running_loop") as get_loop:
         get_loop().create_task = asyncio.create_task
-        reload_on_hangup(config, lambda: config, Mock())
+        start_reloading(config, None, lambda: config, Mock())
     return get_loop().add_signal_handler.call_args.args[1]
 
 

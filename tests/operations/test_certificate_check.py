@@ -8,7 +8,7 @@ import pytest
 import trustme
 
 from plas.runtime.config import CellSettings, ClusterConfig, TlsSettings
-from plas.runtime.reload import reload_on_hangup
+from plas.runtime.reload import start_reloading
 
 
 @pytest.mark.parametrize(
@@ -32,7 +32,7 @@ def test_reload_applies_only_a_usable_certificate(
     config, loop, apply_config = ClusterConfig([CellSettings()], tls=tls), Mock(), Mock()
     loop.create_task.side_effect = lambda coroutine: coroutine.close()
     monkeypatch.setattr(asyncio, "get_running_loop", lambda: loop)
-    reload_on_hangup(config, lambda: config, apply_config, [own_host])
+    start_reloading(config, None, lambda: config, apply_config, [own_host])
     if own_host is None:  # A gateway's clients can trust another authority.
         authority = trustme.CA()
     certificate = authority.issue_cert(new_name, not_after=not_after)

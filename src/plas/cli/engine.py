@@ -2,7 +2,7 @@
 
 With --config, the engines start in the shards of --cell, and serve any shard that needs them. With
 --standalone, each simulated engine serves HTTP by itself, first come first served, so that another
-router can be measured in front of them. SIGHUP reloads the keys and the limits.
+router can be measured in front of them. Changed keys and limits apply without a restart.
 """
 
 import argparse
@@ -33,7 +33,7 @@ from plas.protocol.engines import SIMULATED_MODEL, EngineSpec
 from plas.protocol.rpc import split_address
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.ports import join_address
-from plas.runtime.reload import reload_on_hangup
+from plas.runtime.reload import start_reloading
 from plas.runtime.security import is_loopback
 
 
@@ -161,12 +161,15 @@ async def _run_host(config: ClusterConfig, arguments: argparse.Namespace) -> Non
             spec = _build_spec(arguments, index, shard_count)
             host.add_engine(SimulatedEngine(spec, config.policy, random.Random(), None, store))
 
-    def apply_config(reloaded: ClusterConfig) -> None:
+    def apply_config(reloaded: ClusterConfig, _is_requested: bool) -> None:
         for handle_config in config_handlers:
             handle_config(reloaded)
 
-    reload_on_hangup(
-        config, lambda: load_node_config(arguments.config, arguments.cell), apply_config
+    start_reloading(
+        config,
+        arguments.config,
+        lambda: load_node_config(arguments.config, arguments.cell),
+        apply_config,
     )
     await run_until_stopped(services, lambda: host.drain(arguments.drain_timeout_s))
 

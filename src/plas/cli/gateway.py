@@ -1,7 +1,7 @@
 """Run a gateway: the HTTP APIs in front of the schedulers.
 
 SIGTERM stops accepting requests and exits once the open ones are answered. SIGINT exits at once.
-SIGHUP reloads the keys, the limits and the certificate.
+Changed keys, limits and certificates apply without a restart.
 """
 
 import argparse
@@ -17,7 +17,7 @@ from plas.cli.node_config import load_node_config
 from plas.gateway.server import build_gateway, listen, serve
 from plas.runtime.config import ClusterConfig
 from plas.runtime.garbage_collection import configure_garbage_collector, retain_free_heap
-from plas.runtime.reload import reload_on_hangup
+from plas.runtime.reload import start_reloading
 
 DEFAULT_ADDRESS = "127.0.0.1:8000"
 
@@ -49,10 +49,11 @@ async def _run_gateway(config: ClusterConfig, arguments: argparse.Namespace) -> 
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, drain_requested.set)
     gateway = build_gateway(config, arguments.cell)
     addresses = arguments.listen or [DEFAULT_ADDRESS]
-    reload_on_hangup(
+    start_reloading(
         config,
+        arguments.config,
         lambda: load_node_config(arguments.config, arguments.cell),
-        gateway.apply_config,
+        lambda reloaded, _is_requested: gateway.apply_config(reloaded),
         own_hosts=[None],
     )
     ports = await listen(gateway, addresses, arguments.reuse_port)

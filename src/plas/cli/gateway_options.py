@@ -46,7 +46,7 @@ def connect_to_gateway(arguments: argparse.Namespace) -> Iterator[tuple[httpx.Cl
     if arguments.data_dir or (not arguments.url and (data_dir / PROCESSES_FILE).exists()):
         url = read_process_list(data_dir).url
         config = load_config(data_dir / CONFIG_FILE)
-        api_key = api_key or next(iter(config.auth.operator_keys), None)
+        api_key = api_key or config.auth.find_plain_operator_key()
         ca_file = ca_file or (config.tls.ca_file if config.tls else None)
     try:
         with create_status_client(api_key, ca_file) as client:

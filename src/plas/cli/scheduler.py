@@ -16,7 +16,7 @@ from plas.protocol.wire import ToScheduler
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.garbage_collection import configure_garbage_collector, retain_free_heap
 from plas.runtime.ports import join_address
-from plas.runtime.reload import reload_on_hangup
+from plas.runtime.reload import start_reloading
 from plas.runtime.security import build_credentials, check_listen_address, is_wildcard
 from plas.scheduler.server.driver import SchedulerServer
 from plas.scheduler.server.log_purger import LogPurger
@@ -123,8 +123,9 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     server = SchedulerServer(
         config, name, store, create_policy, arguments.cell, arguments.allow_model_rollback
     )
-    reload_on_hangup(
+    start_reloading(
         config,
+        arguments.config,
         lambda: load_node_config(arguments.config, arguments.cell),
         server.apply_config,
         [rpc.split_address(address)[0]],

@@ -1,6 +1,6 @@
 """Run a cell's store: the SQLite server, or one member of replicated PostgreSQL.
 
-SIGHUP reloads the certificate.
+A changed certificate applies without a restart.
 """
 
 import argparse
@@ -25,7 +25,7 @@ from plas.deploy.member.context import MemberContext
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.files import sync_path
 from plas.runtime.ports import join_address
-from plas.runtime.reload import reload_on_hangup
+from plas.runtime.reload import start_reloading
 from plas.runtime.security import build_credentials, check_listen_address
 from plas.store.connect import build_layout, get_sqlite_address
 from plas.store.interface import StorePermanentError, StoreUnavailableError
@@ -118,12 +118,12 @@ def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
             uvloop.run(_run_sqlite(config, arguments))
 
 
-def _renew_certificate_on_hangup(
+def _start_certificate_renewal(
     config: ClusterConfig, host: str, on_renewal: Callable[[], None] = lambda: None
 ) -> None:
     """A store has no other setting that a reload changes, so it does not read the file again."""
     if config.tls is not None:
-        reload_on_hangup(config, lambda: config, lambda _config: on_renewal(), [host])
+        start_reloading(config, None, lambda: config, lambda *_: on_renewal(), [host])
 
 
 async def _run_sqlite(config: ClusterConfig, arguments: argparse.Namespace) -> None:
@@ -131,9 +131,7 @@ async def _run_sqlite(config: ClusterConfig, arguments: argparse.Namespace) -> N
     check_listen_address(config, address)
     layout = build_layout(config, arguments.cell)
     credentials = build_credentials(config, arguments.cell)
-    _renew_certificate_on_hangup(
-        config, urlsplit(config.cells[arguments.cell].store).hostname or ""
-    )
+    _start_certificate_renewal(config, urlsplit(config.cells[arguments.cell].store).hostname or "")
     stop_event = asyncio.Event()
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
@@ -149,7 +147,7 @@ async def _run_member(config: ClusterConfig, arguments: argparse.Namespace, lock
     context.inherited_fds.append(lock_fd)
     check_listen_address(config, join_address(context.member.host, context.member.status_port))
     supervisor = MemberSupervisor(context)
-    _renew_certificate_on_hangup(config, context.member.host, supervisor.renew_certificate)
+    _start_certificate_renewal(config, context.member.host, supervisor.renew_certificate)
     running = asyncio.create_task(supervisor.run())
 
     def stop() -> None:

@@ -1,7 +1,7 @@
 """Run a local cluster in the foreground.
 
 Prints `ready URL` once all engines serve, restarts processes that die, and stops them all on
-SIGINT or SIGTERM. SIGHUP or `plas reload` applies a changed --config file. A later run on the same
+SIGINT or SIGTERM. A changed --config file applies by itself. A later run on the same
 data directory continues where this one ended.
 """
 
@@ -175,13 +175,14 @@ class ClusterFiles:
     def __init__(
         self, arguments: argparse.Namespace, data_dir: Path, servers: ServerModels
     ) -> None:
+        self.settings_path: Path | None = arguments.config
         self._arguments = arguments
         self._data_dir = data_dir
         self._servers = servers
 
     def read_settings(self) -> LocalSettings:
         """Read the settings file, and ask the servers for their models."""
-        path = self._arguments.config
+        path = self.settings_path
         if not path and read_last_config(self._data_dir).get("auth", {}).get("api_keys"):
             raise ConfigError(
                 f"{self._data_dir} last ran with API keys; pass --config, with a file that has no "
@@ -297,8 +298,9 @@ def build_config(
 ) -> ClusterConfig:
     """Return the configuration without cells. Policy options override the file's values."""
     auth = settings.auth
-    if auth.api_keys and not auth.operator_keys:
-        auth = msgspec.structs.replace(auth, operator_keys=[identity.operator_key])
+    if (auth.api_keys or auth.operator_keys) and not auth.find_plain_operator_key():
+        operator_keys = [*auth.operator_keys, identity.operator_key]
+        auth = msgspec.structs.replace(auth, operator_keys=operator_keys)
     policy = build_policy_settings(arguments, settings.policy)
     return ClusterConfig(
         cells=[],

@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import find_header_id
-from plas.runtime.config import AuthSettings
+from plas.runtime.config import AuthSettings, compute_key_digest
 from plas.runtime.security import is_loopback
 
 DEFAULT_TENANT = "default"
@@ -17,8 +17,8 @@ class Authenticator:
     """Keys are looked up by their SHA-256 digest, so timing reveals nothing about a valid key."""
 
     def __init__(self, settings: AuthSettings) -> None:
-        self._tenants = {_hash_key(key.encode()): name for key, name in settings.api_keys.items()}
-        self._operator_digests = {_hash_key(key.encode()) for key in settings.operator_keys}
+        self._tenants = {compute_key_digest(key): name for key, name in settings.api_keys.items()}
+        self._operator_digests = set(map(compute_key_digest, settings.operator_keys))
         self._allowed_hosts = frozenset(host.lower() for host in settings.allowed_hosts)
         self.is_enabled = bool(self._tenants)
 
@@ -102,10 +102,6 @@ def _is_allowed_host(host_header: bytes, allowed_hosts: frozenset[str]) -> bool:
     return is_loopback(host) or host in allowed_hosts
 
 
-def _hash_key(key: bytes) -> bytes:
-    return sha256(key).digest()
-
-
 def _split_authorization(exchange: Exchange) -> tuple[bytes, bytes]:
     """Return the scheme of the `Authorization` header in lowercase, and its credentials."""
     scheme, _, credentials = exchange.headers.get(b"authorization", b"").partition(b" ")
@@ -120,4 +116,4 @@ def _hash_presented_keys(exchange: Exchange) -> list[bytes]:
         except ValueError:
             key = b""
     keys = (key, exchange.headers.get(b"x-api-key"))
-    return [_hash_key(key.strip()) for key in keys if key]
+    return [sha256(key.strip()).digest() for key in keys if key]

@@ -10,6 +10,8 @@ import time
 from collections.abc import Callable, Coroutine, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
 from typing import Any, Protocol
 
 import httpx
@@ -42,9 +44,10 @@ from plas.launcher.server_models import ServerModels
 from plas.launcher.supervisor import Supervisor
 from plas.launcher.topology import LOOPBACK, ClusterPlan, Topology, get_connect_host
 from plas.runtime.config import ClusterConfig, ConfigError, LocalSettings
+from plas.runtime.file_watcher import FileWatcher
 from plas.runtime.files import write_atomically
 from plas.runtime.ports import PortReservations, join_address
-from plas.runtime.reload import write_reload_status
+from plas.runtime.reload import check_implicit_retirement, write_reload_status
 from plas.runtime.security import check_certificate, check_listen_address
 
 POLL_INTERVAL_S = 0.05
@@ -70,6 +73,8 @@ class ClusterDescription:
 
 
 class ClusterSource(Protocol):
+    settings_path: Path | None
+
     def read_settings(self) -> LocalSettings: ...
 
     def describe_cluster(
@@ -116,7 +121,9 @@ class Launcher:
     ) -> None:
         self._is_reload_requested = False
         signal.signal(signal.SIGHUP, self._request_reload)
+        self._watcher = FileWatcher(source.settings_path)
         settings = source.read_settings()
+        self._watcher.add_tls_files(settings.tls)
         self._answered_urls = set(servers.by_url)
         cluster = source.describe_cluster(settings)
         self._source = source
@@ -217,9 +224,7 @@ class Launcher:
 
     def _create_client(self) -> httpx.Client:
         auth, tls = self._config.auth, self._config.tls
-        return create_status_client(
-            next(iter(auth.operator_keys), None), tls.ca_file if tls else None
-        )
+        return create_status_client(auth.find_plain_operator_key(), tls.ca_file if tls else None)
 
     def _supervise_until(self, condition: Callable[[httpx.Client], bool], timeout_s: float) -> bool:
         """Return whether `condition` has become true."""
@@ -298,8 +303,11 @@ class Launcher:
     def _apply_requests(self) -> None:
         if self._is_reload_requested:
             self._is_reload_requested, started_at = False, time.monotonic()
+            self._watcher.accept_contents()
             error = _attempt_change("reload the configuration", self._reload)
             write_reload_status(self._data_dir / RELOAD_STATUS_FILE, started_at, error)
+        elif self._config.watch_files and self._watcher.poll_change():
+            _attempt_change("reload the configuration", partial(self._reload, is_requested=False))
         request = read_size_request(self._data_dir)
         if request is not None and request != self._last_size_request:
             self._last_size_request = request
@@ -310,10 +318,19 @@ class Launcher:
             _attempt_change("add a server", lambda: self._apply_changes(self._settings))
 
     def _apply_changes(
-        self, settings: LocalSettings, size_request: SizeRequest | None = None
+        self,
+        settings: LocalSettings,
+        size_request: SizeRequest | None = None,
+        is_requested: bool = True,
     ) -> ClusterDescription:
         """Raises `ConfigError` or `OSError`."""
         cluster = self._source.describe_cluster(settings, self._config, size_request)
+        if not is_requested:
+            removed_names = {*self._cluster.identity.served_models} - {
+                *cluster.identity.served_models
+            }
+            retired_names = [name for name, model in settings.models.items() if model.retired]
+            check_implicit_retirement(removed_names, retired_names)
         previous_plan = self._plan
         self._adopt_cluster(cluster, previous_plan)
         self._supervisor.start_children(self._plan.processes)
@@ -325,9 +342,9 @@ class Launcher:
         )
         return cluster
 
-    def _reload(self) -> None:
+    def _reload(self, is_requested: bool = True) -> None:
         """Raise `ConfigError` unless every process has applied the whole settings file."""
-        cluster = self._apply_changes(self._source.read_settings())
+        cluster = self._apply_changes(self._source.read_settings(), None, is_requested)
         errors: list[str] = []
 
         def has_ended(client: httpx.Client) -> bool:

@@ -1,6 +1,7 @@
 """The configuration file that every node of a fleet shares."""
 
 import re
+from hashlib import sha256
 from pathlib import Path
 from typing import Annotated, TypeVar
 
@@ -19,6 +20,7 @@ from plas.protocol.slots import CellEntry, SlotMap, build_initial_map
 BatchPause = Annotated[float, msgspec.Meta(ge=0, le=0.05)]
 ModelName = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
 _TENANT_PATTERN = re.compile(r"[^\x00-\x1f\x7f-\x9f]{1,256}")
+KEY_HASH_PREFIX = "sha256:"
 
 
 class ConfigError(Exception):
@@ -36,7 +38,19 @@ class TlsSettings(Settings, frozen=True):
             msgspec.structs.force_setattr(self, field, str(Path(getattr(self, field)).absolute()))
 
 
+def compute_key_digest(entry: str) -> bytes:
+    """Return the SHA-256 digest of the key that `entry` holds, as plain text or as a hash."""
+    if not entry.startswith(KEY_HASH_PREFIX):
+        return sha256(entry.encode()).digest()
+    digits = entry.removeprefix(KEY_HASH_PREFIX)
+    if not re.fullmatch("[0-9a-fA-F]{64}", digits):
+        raise ValueError(f"`{KEY_HASH_PREFIX}` in `auth` must be followed by 64 hexadecimal digits")
+    return bytes.fromhex(digits)
+
+
 class AuthSettings(Settings, frozen=True):
+    """A key is given as plain text, or as `KEY_HASH_PREFIX` and its hexadecimal digest."""
+
     api_keys: dict[str, str] = {}
     """Maps each API key to its tenant. Authentication is off if this is empty."""
     operator_keys: list[str] = []
@@ -44,14 +58,23 @@ class AuthSettings(Settings, frozen=True):
     """Host names, beside loopback, that a request can name while authentication is off."""
 
     def __post_init__(self) -> None:
-        if "" in self.api_keys or "" in self.operator_keys:
+        if compute_key_digest("") in {
+            *map(compute_key_digest, [*self.api_keys, *self.operator_keys])
+        }:
             raise ValueError("`auth` contains an empty key")
-        for tenant in self.api_keys.values():
+        tenants_by_digest: dict[bytes, str] = {}
+        for key, tenant in self.api_keys.items():
+            if tenants_by_digest.setdefault(compute_key_digest(key), tenant) != tenant:
+                raise ValueError(f"a key of {tenant!r} in `auth.api_keys` has another tenant too")
             if not _TENANT_PATTERN.fullmatch(tenant):
                 raise ValueError(
                     "a tenant in `auth.api_keys` must be 1 to 256 characters without control "
                     f"characters, not {tenant[:50]!r}"
                 )
+
+    def find_plain_operator_key(self) -> str | None:
+        """Return a key that a local command can send."""
+        return next((k for k in self.operator_keys if not k.startswith(KEY_HASH_PREFIX)), None)
 
 
 class GatewaySettings(Settings, frozen=True):
@@ -161,6 +184,8 @@ class ClusterConfig(Settings, frozen=True):
     postgres_parameters: dict[str, str | int] = {}
     """PostgreSQL settings of the replicated store, such as `shared_buffers`."""
     gateway: GatewaySettings = GatewaySettings()
+    watch_files: bool = True
+    """Whether a change of this file or of the TLS files applies without SIGHUP."""
 
     def get_min_compressed_bytes(self) -> int:
         """PostgreSQL is bound by its disks, and SQLite by the CPU. See journal/store-writes.md."""
@@ -179,9 +204,12 @@ class ClusterConfig(Settings, frozen=True):
         cell_names = (cell.model for cell in self.cells if cell.shard_count != 0)
         return [*dict.fromkeys(filter(None, (self.model, *cell_names, *self.models)))]
 
+    def list_retired_names(self) -> list[str]:
+        return [name for name, model in self.models.items() if model.retired]
+
     def check_models(self) -> None:
         """Raise `ConfigError` unless a model is served, and each name means one model."""
-        retired_names = {name for name, model in self.models.items() if model.retired}
+        retired_names = set(self.list_retired_names())
         models_by_alias = {name: name for name in set(self.list_model_names()) - retired_names}
         if retired_names and not models_by_alias:
             raise ConfigError("every model in [models] is retired")
@@ -225,6 +253,7 @@ class LocalSettings(Settings, frozen=True):
     policy: PolicySettings = PolicySettings()
     postgres_parameters: dict[str, str | int] = {}
     tls: TlsSettings | None = None
+    watch_files: bool = True
 
 
 SettingsT = TypeVar("SettingsT", bound=Settings)

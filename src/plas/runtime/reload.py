@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import os
 import signal
 import time
@@ -12,6 +13,7 @@ from pathlib import Path
 import msgspec
 
 from plas.runtime.config import ClusterConfig, ConfigError, TlsSettings
+from plas.runtime.file_watcher import POLL_INTERVAL_S, FileWatcher
 from plas.runtime.security import (
     check_certificate,
     expire_authorities,
@@ -27,6 +29,7 @@ RESTART_KEYS = (
     "batch_pause_s",
     "policy",
     "postgres_parameters",
+    "watch_files",
 )
 """Keys of the configuration that a running process cannot change."""
 STATUS_FILE_VARIABLE = "PLAS_RELOAD_STATUS_FILE"
@@ -85,15 +88,34 @@ def merge_reloaded_config(
     return msgspec.structs.replace(reloaded, **kept_values), error if kept_values else None
 
 
-def reload_on_hangup(
+def check_implicit_retirement(removed_names: Set[str], retired_names: Collection[str]) -> None:
+    """Guard a reload that nobody has requested: an unfinished list of models cancels no call."""
+    if names := sorted(removed_names - {"", *retired_names}):
+        raise ConfigError(
+            f"the file would end the models {names} and cancel their calls; set `retired = true` "
+            "in their tables, or confirm it with `plas reload` or SIGHUP"
+        )
+
+
+def keep_longer_retention(current: ClusterConfig, reloaded: ClusterConfig) -> ClusterConfig:
+    """Guard a reload that nobody has requested: an unfinished number deletes no program."""
+    if (reloaded.retention_s or math.inf) >= (current.retention_s or math.inf):
+        return reloaded
+    logger.warning("a shorter retention_s takes effect at SIGHUP or at the next start")
+    return msgspec.structs.replace(reloaded, retention_s=current.retention_s)
+
+
+def start_reloading(
     config: ClusterConfig,
+    config_path: Path | None,
     load_config: Callable[[], ClusterConfig],
-    apply_config: Callable[[ClusterConfig], None],
+    apply_config: Callable[[ClusterConfig, bool], None],
     own_hosts: Collection[str | None] = (),
 ) -> None:
-    """On each SIGHUP, pass the result of `load_config` to `apply_config`. Call it before serving.
+    """Reload at each SIGHUP, and when `config_path` or a TLS file changes. Call it before serving.
 
-    If either raises `ConfigError`, the process logs the error and keeps its configuration.
+    `apply_config` gets the result of `load_config`, and whether an operator has requested the
+    reload. If either raises `ConfigError`, the process logs the error and keeps its configuration.
 
     A listening process passes `own_hosts`. A new certificate must then pass each check that the
     initial one passes. A gateway's host is None: its clients can use any name and authority.
@@ -102,6 +124,8 @@ def reload_on_hangup(
     verified_hosts = [h for h in hosts if config.tls and is_certificate_valid(config.tls, h)]
     loop = asyncio.get_running_loop()
     expiry_task: asyncio.Task[None] | None = None
+    watcher = FileWatcher(config_path)
+    watcher.add_tls_files(config.tls)
 
     def renew_tls(tls: TlsSettings) -> None:
         nonlocal expiry_task
@@ -116,17 +140,20 @@ def reload_on_hangup(
         if path := os.environ.get(STATUS_FILE_VARIABLE):
             write_reload_status(Path(path), started_at, error)
 
-    def reload_config(is_requested: bool = True) -> None:
+    def reload_config(is_requested: bool = True, is_forced: bool = True) -> None:
         nonlocal config
         started_at = time.monotonic()
+        watcher.accept_contents()
         try:
             reloaded, message = merge_reloaded_config(config, load_config())
             if message:
                 logger.warning("%s", message)
-            if is_requested or reloaded != config:
+            if not is_requested:
+                reloaded = keep_longer_retention(config, reloaded)
+            if is_forced or reloaded != config:
                 if reloaded.tls is not None:
                     renew_tls(reloaded.tls)
-                apply_config(reloaded)
+                apply_config(reloaded, is_requested)
                 config = reloaded
                 logger.info("reloaded the configuration")
         except ConfigError as error:
@@ -134,6 +161,15 @@ def reload_on_hangup(
             logger.error("keeping the previous configuration: %s", error)
         report_status(started_at, message)
 
+    def poll_files() -> None:
+        loop.call_later(POLL_INTERVAL_S, poll_files)
+        if watcher.poll_change():
+            reload_config(is_requested=False)
+
     loop.add_signal_handler(signal.SIGHUP, reload_config)
     report_status(0.0, None)  # Without a status, the supervisor relies on the following read.
-    reload_config(is_requested=False)  # SIGHUP was ignored while the process started.
+    # SIGHUP was ignored while the process started. A start confirms the file, as SIGHUP does.
+    reload_config(is_forced=False)
+    # A supervisor watches the files itself, and validates them before it sends SIGHUP.
+    if config.watch_files and STATUS_FILE_VARIABLE not in os.environ:
+        loop.call_later(POLL_INTERVAL_S, poll_files)

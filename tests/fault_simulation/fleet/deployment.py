@@ -87,7 +87,8 @@ class Deployment:
             log_level="info",
         )
         self.plan = ClusterPlan(topology, self.identity, self._ports, self.plan)
-        self.config = replace(self.config, cells=self.plan.cells)
+        # The children of `plas up` reload only at its signal.
+        self.config = replace(self.config, cells=self.plan.cells, watch_files=False)
         write_json(self.data_directory / IDENTITY_FILE, self.identity)
         write_atomically(self.data_directory / CONFIG_FILE, encode_config(self.config))
         names = [spec.name for spec in self.plan.processes]

@@ -140,9 +140,10 @@ class SchedulerServer:
         )
         self._announce()
 
-    def apply_config(self, config: ClusterConfig) -> None:
+    def apply_config(self, config: ClusterConfig, is_requested: bool = True) -> None:
         """Use the models, limits, tenants' settings and retention of a reloaded `config`."""
-        self._config, self._model_publisher = config, ModelPublisher(self._cell, config)
+        self._config = config
+        self._model_publisher.replace_config(config, is_requested)
         self._host_registry.expire_hosts(self._wall_clock.get_time(), requires_replacement=False)
         self._configure_shards()
 

@@ -5,9 +5,11 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
+from plas.protocol.models import ModelTable
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.models import plan_model_table
+from plas.runtime.reload import check_implicit_retirement
 from plas.scheduler.core.shard import Shard
 
 logger = logging.getLogger(__name__)
@@ -21,15 +23,25 @@ class ModelPublisher:
     """
 
     def __init__(self, cell: int, config: ClusterConfig, allows_rollback: bool = True) -> None:
-        self._pending_config: ClusterConfig | None = config
+        self._config, self._is_pending = config, True
         self._allows_rollback = allows_rollback
+        self._is_confirmed = True
+        """Whether a start or SIGHUP has loaded the models, and not just a change of the file."""
         self._cell = cell
+
+    def replace_config(self, config: ClusterConfig, is_requested: bool) -> None:
+        """Without `is_requested`, a change of a stale file's other keys rolls no model back."""
+        if is_requested or _get_model_settings(config) != _get_model_settings(self._config):
+            self._allows_rollback, self._is_confirmed = True, is_requested
+        elif not self._is_pending:
+            self._allows_rollback = self._is_confirmed = False
+        self._config, self._is_pending = config, True
 
     def propose_slot_map(self, slot_map: SlotMap, shards: Collection[Shard]) -> SlotMap | None:
         """Return the successor of `slot_map` that applies the configuration, if one is due."""
-        config, current_table = self._pending_config, slot_map.model_table
-        if config is None or slot_map.get_deciding_cell() != self._cell:
-            self._pending_config = None
+        config, current_table = self._config, slot_map.model_table
+        if not self._is_pending or slot_map.get_deciding_cell() != self._cell:
+            self._is_pending = False
             return None
         if (body_bytes := config.limits.body_bytes) > slot_map.max_body_bytes:
             return replace(slot_map, version=slot_map.version + 1, max_body_bytes=body_bytes)
@@ -46,6 +58,9 @@ class ModelPublisher:
         has_served = any(shard.epoch > 1 for shard in shards)
         try:
             table = plan_model_table(current_table, config, stored_name, has_served)
+            if not self._is_confirmed:
+                removed_names = _get_served_names(current_table) - _get_served_names(table)
+                check_implicit_retirement(removed_names, config.list_retired_names())
         except ConfigError as error:
             logger.error("keeping the previous models: %s", error)
             table = current_table
@@ -57,6 +72,14 @@ class ModelPublisher:
             )
             table = current_table
         if table is current_table:
-            self._pending_config = None
+            self._is_pending = False
             return None
         return replace(slot_map, version=slot_map.version + 1, model_table=table)
+
+
+def _get_model_settings(config: ClusterConfig) -> object:
+    return config.list_model_names(), config.models, config.accepts_any_model_name
+
+
+def _get_served_names(table: ModelTable) -> set[str]:
+    return {model.name for model in table.models if not model.is_retired}
