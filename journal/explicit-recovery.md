@@ -33,7 +33,7 @@ suffices. We had expected to need a third phase that writes all maps before the 
 | `recovery_version` is in the slot map | It is in the store, in the column of the last restore | Position files of 0.4.0 carry that column's value, so they stay valid |
 | Gateways and hosts order owners by recovery version | The scheduler raises its epochs above those that they report | Generations and attempt IDs contain the epoch, and would all have needed the second number |
 | `min_map_version` is the only rule for maps | A store also stops if its slots differ without a resize that it has recorded | Released maps lack the minimum, and so does a recovery's map for a cell that it did not know. That cell would have deleted its programs |
-| A move continues if both stores have recorded the resize | The target must have recorded it; the source must only have the slot | A restored source still has the programs that had not moved. The target's copies win |
+| A move continues if both stores have recorded the resize | Its source must also be intact | A source from the middle of the resize has forgotten later exports |
 | A scheduler stops at an empty or restored store | It waits | Roles start in any order, also without a supervisor |
 | `plas init` sets a recovery version | It leaves 0 | After a mistaken `plas init` on an emptied store, any witness still stops the cell |
 
@@ -51,6 +51,8 @@ Otherwise a position file on another machine would stop it later, and need a sec
 - **Storing the scheduler's map unconditionally.** As in 0.4.0, a running scheduler wrote its map with each exchange. In seed 64, that
   initialized a store that had just been emptied, and the cell served it. It would also have given a rolled-back store claims to data that it
   lacked. The store now takes a map only if it still has the version that the scheduler knows.
+- **Continuing a move from a restored source**, to keep the programs that had not moved. In seed 399, the source served a program that the target
+  had imported, and the new result was lost. The model of claims misses this, because its source serves nothing.
 - **Continuing every open move.** A restored target keeps its stale rows instead of the imported ones.
   `tests/admin/test_claims.py` shows that loss.
 
@@ -58,7 +60,7 @@ Otherwise a position file on another machine would stop it later, and need a sec
 
 `python -m tests.fault_simulation --recovery` restores, rolls back, empties or loses stores under load and during resizes,
 and kills the command between its writes. It checks that no result is lost without `--accept-loss`, and that with it
-every result of an intact store remains. Seeds 0 to 299 pass, with 863 damaged stores, 316 of the 600 rounds during a resize, and
+every result of an intact store remains. Before the last of these fixes, seeds 0 to 299 passed, with 863 damaged stores, 316 of the 600 rounds during a resize, and
 838 crashed recoveries.
 
 The simulation does not show that intact cells must be held during an open resize: 30 seeds pass without that hold,

@@ -5,7 +5,7 @@ the highest map version wins. journal/explicit-recovery.md gives the reasons.
 """
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 
@@ -33,8 +33,13 @@ def find_latest_map(slot_maps: Mapping[int, SlotMap]) -> SlotMap:
     return max(slot_maps.values(), key=lambda slot_map: slot_map.version)
 
 
-def fit_slot_map(slot_maps: Mapping[int, SlotMap], base: SlotMap, heirs: Sequence[int]) -> Fit:
-    """`slot_maps` has the map in each cell's store.
+def fit_slot_map(
+    slot_maps: Mapping[int, SlotMap],
+    base: SlotMap,
+    heirs: Sequence[int],
+    damaged_cells: Collection[int] = (),
+) -> Fit:
+    """`slot_maps` has the map in each cell's store. `damaged_cells` have lost commits.
 
     An unclaimed slot stays in its shard of `base` if that cell is one of `heirs`, and otherwise
     goes to the first of them.
@@ -53,9 +58,11 @@ def fit_slot_map(slot_maps: Mapping[int, SlotMap], base: SlotMap, heirs: Sequenc
     for start, end in pairwise(sorted(boundaries)):
         if claims := _list_claims(slot_maps, start):
             winner = max(claims, key=lambda cell: slot_maps[cell].version)
-            source, target = _choose_owners(slot_maps, claims, winner)
+            source, target = _choose_owners(slot_maps, claims, winner, damaged_cells)
             for cell, _ in set(claims[winner]) - {source, target}:
-                if not _has_recorded_resize(slot_maps.get(cell), slot_maps[winner]):
+                if cell in damaged_cells or not _has_recorded_resize(
+                    slot_maps.get(cell), slot_maps[winner]
+                ):
                     fit.cancelled_counts[cell] += end - start
             for cell in claims.keys() - {source[0], target[0]}:
                 fit.discarded_counts[cell] += end - start
@@ -86,12 +93,15 @@ def _list_claims(slot_maps: Mapping[int, SlotMap], slot: int) -> dict[int, Owner
 
 
 def _choose_owners(
-    slot_maps: Mapping[int, SlotMap], claims: dict[int, Owners], winner: int
+    slot_maps: Mapping[int, SlotMap],
+    claims: dict[int, Owners],
+    winner: int,
+    damaged_cells: Collection[int],
 ) -> Owners:
-    """An open move continues only if both of its stores have the slot.
+    """A move continues only if both stores have recorded its resize, and the source is intact.
 
-    The target must also have recorded the resize. An earlier copy can have stale programs, which
-    it would keep instead of the imported ones.
+    An earlier target can have stale programs, which it would keep instead of the imported ones. An
+    earlier source would serve programs that the target has imported since.
     """
     source, target = owners = claims[winner]
     if source == target:
@@ -99,7 +109,11 @@ def _choose_owners(
     target_map = slot_maps.get(target[0])
     if claims.get(target[0]) != owners or not _has_recorded_resize(target_map, slot_maps[winner]):
         return source, source
-    return owners if source in claims.get(source[0], ()) else (target, target)
+    is_source_intact = source[0] == target[0] or (
+        source[0] not in damaged_cells
+        and _has_recorded_resize(slot_maps.get(source[0]), slot_maps[winner])
+    )
+    return owners if is_source_intact and source in claims.get(source[0], ()) else (target, target)
 
 
 def _has_recorded_resize(slot_map: SlotMap | None, moving_map: SlotMap) -> bool:

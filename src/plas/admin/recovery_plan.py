@@ -69,7 +69,8 @@ def plan_recovery(config: ClusterConfig, evidence: Evidence, now_ms: int) -> Rec
     if not heirs:
         raise ConfigError("no cell with shards is left")
     base = find_latest_map(slot_maps) if slot_maps else evidence.known_map
-    fit = fit_slot_map(slot_maps, base, heirs)
+    damaged_cells = {cell for cell, (loss, _) in problems.items() if loss is not Loss.NONE}
+    fit = fit_slot_map(slot_maps, base, heirs, damaged_cells)
     plan = RecoveryPlan(fit.slot_map, held_cells | fit.discarded_counts.keys())
     plan.findings += [(Loss.ANY, f"cell {cell} is given up") for cell in evidence.lost_cells]
     plan.findings += [(loss, f"cell {cell}: {text}") for cell, (loss, text) in problems.items()]
