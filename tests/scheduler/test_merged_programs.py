@@ -77,3 +77,13 @@ def test_deleted_call_neither_runs_again_nor_is_replaced_by_a_duplicate(pools, n
         build_submit("c0", "small", parent="c0", parent_model=name),
     ):
         assert resolve_call_ids(pools, program, request) == request
+
+
+def test_deleted_call_keeps_an_alias_that_its_program_has_bound_again(pools):
+    stored_by_release_4 = bytes.fromhex("405a285471fc4ac9")  # For the call c0 under the name main.
+    hashes = hash_deleted_model("old", True) + hash_id("c0") + stored_by_release_4
+    program = build_program(["new"], hashes)
+    program.alias_models["main"] = "new"
+    with pytest.raises(RequestError, match="deleted part"):
+        resolve_call_ids(pools, program, GetCall(0, 0, "t", "p", "c0", model_name="main"))
+    assert resolve_call_ids(pools, program, GetCall(0, 0, "t", "p", "c0", model_name="new"))

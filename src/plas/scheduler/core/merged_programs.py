@@ -25,6 +25,11 @@ def hash_deleted_model(model: str, has_call_ids: bool) -> bytes:
     return hash_id(f"\x04{has_call_ids:d}{model}")
 
 
+def hash_deleted_call(call_id: str, name: str) -> bytes:
+    """Return the entry that release 0.4.0 has stored for a call that was submitted under `name`."""
+    return hash_id(f"\x02{hash_id(name).hex()}\x02{call_id}")
+
+
 def resolve_call_ids(pools: ModelPools, program: Program, request: R) -> R:
     """Return `request` with the stored IDs of the calls that it names. Raises `RequestError`."""
     if program.deleted_part_hashes:
@@ -95,9 +100,10 @@ def _check_deleted_parts(pools: ModelPools, program: Program, request: CallReque
         lacks_ids = any(hash_deleted_model(model, False) in hashes for model in models)
         if calls := list_calls_with_id(program, call_id):
             has_ids = any(hash_deleted_model(model, True) in hashes for model in models)
-            is_deleted = (lacks_ids or (has_ids and had_id)) and not any(
-                call.model in own_models or call.model_name_hash == hash_id(name) for call in calls
-            )
+            is_foreign = own_models.isdisjoint(call.model for call in calls)
+            is_deleted = (lacks_ids or (has_ids and had_id)) and is_foreign
+            is_deleted |= bool(name) and hash_deleted_call(call_id, name) in hashes
+            is_deleted &= all(call.model_name_hash != hash_id(name) for call in calls)
         elif call_id != request.call_id:
             continue  # The admission reports an unknown dependency.
         elif isinstance(request, Submit) and (request.is_inferred or request.is_indexed):
