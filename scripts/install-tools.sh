@@ -13,6 +13,7 @@ require_program() { # PROGRAM DEBIAN_PACKAGE
 }
 require_program chromium chromium
 require_program git git
+require_program haproxy haproxy
 require_program ip iproute2
 require_program mkfs.ext4 e2fsprogs
 require_program nft nftables
