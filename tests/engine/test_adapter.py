@@ -185,7 +185,9 @@ def test_final_assistant_message_is_continued_across_a_crash(
     ]
     with (
         anthropic.Anthropic(base_url=cluster.url, api_key="unused") as client,
-        client.messages.stream(model="any", max_tokens=6, messages=messages) as stream,
+        client.messages.stream(
+            model="any", max_tokens=6, messages=messages, extra_body={"temperature": 0}
+        ) as stream,
     ):
         assert next(stream.text_stream).startswith(build_text(3, 4))
         os.kill(cluster.read_processes("engine")[0]["pid"], signal.SIGKILL)
@@ -200,9 +202,9 @@ def test_final_assistant_message_is_continued_across_a_crash(
 def test_stream_after_a_crash_is_one_response_or_ends_in_an_error(
     server, cluster, client, victim, letter
 ):
-    """With another `letter`, the server samples another output after the crash."""
+    """With another `letter`, the server's greedy output differs after the crash."""
     server.token_limit = 10
-    body = {"messages": [{"role": "user", "content": "count"}], "max_tokens": 30}
+    body = {"messages": [{"role": "user", "content": "count"}], "max_tokens": 30, "temperature": 0}
     text, expected_text = "", build_text(0, 30, letter)
     with nullcontext() if letter == "w" else pytest.raises(AssertionError, match="stream_diverged"):
         for chunk in stream_chat(cluster.url, body):

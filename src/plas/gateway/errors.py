@@ -32,6 +32,7 @@ _STATUSES = {
     "connection_replaced": 503,
     "outcome_unknown": 503,
     "call_claimed": 503,
+    "stream_diverged": 503,
 }
 
 

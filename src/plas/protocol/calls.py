@@ -32,6 +32,8 @@ PROMPT_LOST_CAUSE = "no gateway holds the call's prompt any more"
 """The `Call.error` of a call that is cancelled because a `PromptNeeded` had no answer."""
 ABANDONED_CAUSE = "the client left and did not retry"
 """The `Call.error` of a call with a `retry_key` that is cancelled because no request waits."""
+OUTPUT_LOST_CAUSE = "a failure lost output that had already been streamed"
+"""The `Call.error` of a call with a `retry_key` whose only requests have got `stream_diverged`."""
 
 CallStatus = Literal["waiting", "running", "completed", "cancelled", "failed"]
 ErrorCode = Literal[
@@ -51,6 +53,7 @@ ErrorCode = Literal[
     "program_too_large",
     "call_id_reused",
     "call_claimed",  # The result belongs to another request. See `GetCall.claimant`.
+    "stream_diverged",  # The request's previews are of a sampled output that has been lost.
     "data_lost",  # The store has lost a row that the request needs.
     "unknown_dependency",
     "context_limit_exceeded",

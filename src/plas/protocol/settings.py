@@ -70,3 +70,5 @@ HOST_LEASE_S = 3.5
 HOST_TIMEOUT_S = 4.0
 DISCONNECTED_HOST_LEASE_S = 1.0
 DISCONNECTED_HOST_TIMEOUT_S = 1.5
+STARTED_STREAM_TIMEOUT_S = 30.0
+"""A stream with output waits this long for a silent server or its host, since a retry breaks it."""

@@ -83,6 +83,10 @@ class Attempt:
         )
         return self.scheduling.level
 
+    def has_started_stream(self) -> bool:
+        """Return whether a client has seen output, which another request can contradict."""
+        return self.is_streaming and self.output.completion.has_output
+
     def count_decode_tokens(self) -> int:
         return self._decode_tokens + self.output.completion.token_count
 

@@ -188,6 +188,9 @@ class ServerEngine:
         request = self.requests.by_attempt[attempt_id]
         completion = request.attempt.output.completion
         attempt = self._attempts.pop(attempt_id)
+        # Unlike the result, a preview does not wait for the store.
+        if attempt.is_streaming and (progress := attempt.build_progress(now)).deltas:
+            self.reports.append(progress)
         self._settle_request(request, "complete", now)
         self.requests.record_completion(request, now)
         finished = attempt.build_finished("completed", completion.finish_reason or "stop", now)
@@ -235,9 +238,11 @@ class ServerEngine:
         self.backs_off_until = max(self.backs_off_until, now + duration_s)
         self.advance(now)
 
-    def abandon_attempts(self, reason: str, now: float) -> None:
+    def abandon_attempts(self, reason: str, now: float, *, keeps_streams: bool = False) -> None:
         """End every attempt. Only one on which the server can still be working is lost."""
         for attempt_id, attempt in list(self._attempts.items()):
+            if keeps_streams and attempt.has_started_stream():
+                continue
             outcome: Outcome = "aborted"
             if attempt_id in self.requests.by_attempt or attempt.last_extent == "unknown":
                 outcome = "lost"

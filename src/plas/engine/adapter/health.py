@@ -4,6 +4,7 @@ A failed request, a failed probe of `/v1/models` or silence only triggers a cana
 request can remove a healthy server. If the canary fails too, the server is suspected: it gets no
 new requests, and its open ones continue. An error says nothing about those. They end early only at
 the stall deadline, when a server whose work would be visible has shown none (journal/suspicion.md).
+A stream with output cannot move, so it waits beyond that deadline.
 """
 
 import asyncio
@@ -34,6 +35,7 @@ from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.shared_probe import SharedProbe
 from plas.engine.host.server import EngineHost
+from plas.protocol.settings import STARTED_STREAM_TIMEOUT_S
 
 PROBE_INTERVAL_S = 0.5
 SILENCE_TIMEOUT_S = 2.0
@@ -138,12 +140,28 @@ class CircuitBreaker:
             try:
                 is_healthy, suspicion = await self._check_server()
             except StallError as error:
-                return error
+                if not await self._wait_for_stalled_streams(error):
+                    return error
+                is_healthy, suspicion = False, None
             suspicion = self._disqualification or suspicion
             if suspicion is not None and not self._requests.by_attempt:
                 return suspicion
             self._set_suspicion(suspicion)
             check_result.set_result(is_healthy and suspicion is None)
+
+    async def _wait_for_stalled_streams(self, stall: StallError) -> bool:
+        """End all attempts but the streams with output, and return whether those resume in time."""
+        requests, stalled_at = self._requests, self._host.clock.get_time()
+        self._set_suspicion(stall)
+        reason = f"the server failed: {stall}"
+        abandon_attempts = partial(self._engine.abandon_attempts, reason, keeps_streams=True)
+        self._host.update_engine(self._engine, abandon_attempts)
+        while not requests.has_worked_since(stalled_at):
+            if not requests.by_attempt or self._is_stalled(STARTED_STREAM_TIMEOUT_S):
+                return False
+            await asyncio.sleep(PROBE_INTERVAL_S)
+        self._stall_timeout_s *= 2  # The server can be slower than any measurement shows.
+        return True
 
     async def _wait_for_check_trigger(self) -> None:
         while True:

@@ -26,9 +26,8 @@ RESERVED_SLOT_SHARE = 1 / 32
 
 
 def _can_move(attempt: Attempt) -> bool:
-    can_diverge = attempt.is_streaming and attempt.output.completion.has_output
     return not (
-        can_diverge
+        attempt.has_started_stream()
         or attempt.output.completion.finish_reason is not None
         or attempt.dispatch.discarded_count >= MAX_DISCARDED_COUNT
         or attempt.update_level() == PROMOTED_LEVEL  # The progress bound counts on its quantum.

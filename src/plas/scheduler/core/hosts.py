@@ -12,9 +12,15 @@ from plas.protocol.engines import (
     PoolClaim,
     ReportFrame,
 )
-from plas.protocol.settings import DISCONNECTED_HOST_TIMEOUT_S, HEARTBEAT_INTERVAL_S, HOST_TIMEOUT_S
+from plas.protocol.settings import (
+    DISCONNECTED_HOST_TIMEOUT_S,
+    HEARTBEAT_INTERVAL_S,
+    HOST_TIMEOUT_S,
+    STARTED_STREAM_TIMEOUT_S,
+)
 from plas.scheduler.core.commits import CommitQueue, Transaction
 from plas.scheduler.core.state import Attempt, EngineHandle
+from plas.scheduler.core.streams import list_started_streams
 
 # Generations and attempt IDs hold the epoch above this many bits, so they rise across takeovers.
 EPOCH_SHIFT = 40
@@ -37,6 +43,8 @@ class HostLink(msgspec.Struct, eq=False):
     last_sent_at: float | None = None
     heartbeat_age_s: float = 0.0
     timeout_s: float = HOST_TIMEOUT_S
+    is_closed: bool = False
+    """Whether the host has closed its connection before `timeout_s`, as it does when it exits."""
     engines: dict[int, EngineHandle] = {}
     attempts: dict[int, Attempt] = {}
     former_peer: int | None = None
@@ -80,7 +88,7 @@ class HostLinks:
                 self._send_attachment(link)
             return
         link.peer = peer
-        link.heartbeat_age_s, link.timeout_s = 0.0, HOST_TIMEOUT_S
+        link.heartbeat_age_s, link.timeout_s, link.is_closed = 0.0, HOST_TIMEOUT_S, False
         self._start_generation(link)
 
     def accept_frame(self, frame: ReportFrame) -> HostLink | None:
@@ -107,6 +115,7 @@ class HostLinks:
         """The host has closed the connection too, so it has exited or shortened its lease."""
         for link in self.by_incarnation.values():
             if link.peer is None and link.former_peer == peer:
+                link.is_closed |= link.heartbeat_age_s <= link.timeout_s
                 link.timeout_s = min(
                     link.timeout_s, link.heartbeat_age_s + DISCONNECTED_HOST_TIMEOUT_S
                 )
@@ -137,7 +146,10 @@ class HostLinks:
                 self._send_frame(link, last_batch, committed.number)
 
     def tick(self, elapsed_wall_s: float) -> list[HostLink]:
-        """Send heartbeats, and remove and return the links whose hosts are lost."""
+        """Send heartbeats, and return the links whose hosts are lost.
+
+        Such a link is returned at each tick, and is removed once no attempt `awaits_host`.
+        """
         links = list(self.by_incarnation.values())
         for link in links:
             if link.received_count:
@@ -150,10 +162,14 @@ class HostLinks:
                 continue
             # A late tick means that this process stalled, which says nothing about the host.
             link.heartbeat_age_s += min(elapsed_wall_s, 2 * HEARTBEAT_INTERVAL_S)
-            if link.heartbeat_age_s > link.timeout_s:
+            if link.heartbeat_age_s <= link.timeout_s:
+                continue
+            lost_links.append(link)
+            if not any(awaits_host(link, attempt) for attempt in link.attempts.values()):
                 del self.by_incarnation[link.incarnation]
                 self._by_generation.pop(link.generation, None)
-                lost_links.append(link)
+            elif link.received_count:  # The host must return with a snapshot.
+                self._start_generation(link)
         return lost_links
 
     def _start_generation(self, link: HostLink) -> None:
@@ -210,6 +226,12 @@ def _needs_settlement(link: HostLink) -> bool:
     attempts = link.attempts.values()
     are_cancelled = bool(attempts) and all(attempt.call is None for attempt in attempts)
     return are_cancelled or any(attempt.blocks_export for attempt in attempts)
+
+
+def awaits_host(link: HostLink, attempt: Attempt) -> bool:
+    """Return whether `attempt` stays open although its host is lost, because that can return."""
+    can_return = not link.is_closed and link.heartbeat_age_s <= STARTED_STREAM_TIMEOUT_S
+    return can_return and bool(list_started_streams(attempt))
 
 
 def is_responsive(link: HostLink) -> bool:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from plas.protocol.calls import OUTPUT_LOST_CAUSE
 from plas.protocol.engines import (
     TEXT_CHANNEL,
     Abort,
@@ -23,10 +24,11 @@ from plas.protocol.engines import (
     Snapshot,
 )
 from plas.protocol.priority import PREEMPTED_CAUSE
-from plas.scheduler.core.hosts import HostLink, HostLinks
+from plas.scheduler.core.hosts import HostLink, HostLinks, awaits_host
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.retries import LOSS_OUTCOMES
 from plas.scheduler.core.state import Attempt, EngineHandle
+from plas.scheduler.core.streams import is_deterministic, list_started_streams
 from plas.scheduler.core.token_counts import TokenCounts
 from plas.scheduler.core.usage import UsageTotals, compute_charge_us
 from plas.scheduler.core.waiters import Waiters
@@ -95,10 +97,11 @@ class ReportHandler:
         """Remove all of their engines before the first retry, which could otherwise go to one."""
         attempts: list[Attempt] = []
         for link in links:
-            attempts += link.attempts.values()
+            attempts += (item for item in link.attempts.values() if not awaits_host(link, item))
             self._usage.expire_unreported_attempts(link.incarnation)
             for engine in link.engines.values():
                 self._stop_using(engine, now)
+            link.engines.clear()
         # Short programs get the first choice of the remaining engines.
         for attempt in sorted(attempts, key=lambda attempt: attempt.program.attained_service_us):
             pool = self._get_pool(attempt)
@@ -106,7 +109,17 @@ class ReportHandler:
             # Only a real server's host reads the call's text.
             if attempt.engine and attempt.engine.spec.is_server:
                 pool.runnable_calls.record_loss(attempt, now)
+            self._fail_sampled_streams(attempt, now)
             self._lifecycle.end_attempt(attempt, attempt.record.ceiling_us, None, now)
+
+    def _fail_sampled_streams(self, attempt: Attempt, now: float) -> None:
+        """End the streams that a retry cannot continue, and the call if nobody else can read it."""
+        call, streams = attempt.call, list_started_streams(attempt)
+        if call is None or not streams or is_deterministic(call.record.sampling):
+            return
+        self._waiters.fail_streams(streams, now)
+        if call.record.retry_key and not (call.waiters or call.dependents):
+            self._lifecycle.cancel_call(call, OUTPUT_LOST_CAUSE, now)
 
     def _get_pool(self, attempt: Attempt) -> ModelPool:
         return self._pools.by_model[attempt.member.model]
@@ -130,9 +143,10 @@ class ReportHandler:
         if new_text:
             record.text += new_text
             if call.streams:
-                self._waiters.send_preview(call, OutputDelta(TEXT_CHANNEL, offset, new_text))
+                delta = OutputDelta(TEXT_CHANNEL, offset, new_text)
+                self._waiters.send_preview(call, progress.attempt_id, delta)
         for delta in progress.deltas or ():
-            self._waiters.send_preview(call, delta)
+            self._waiters.send_preview(call, progress.attempt_id, delta)
         if new_text or has_new_tokens:
             call.wait_started_at = now - progress.waited_s
         if progress.needs_grant:
@@ -157,6 +171,8 @@ class ReportHandler:
             pool.counters.attempts_lost += 1
         if report.outcome in LOSS_OUTCOMES:
             pool.runnable_calls.record_loss(attempt, now)
+        if report.outcome not in ("completed", "failed"):
+            self._fail_sampled_streams(attempt, now)
         self._lifecycle.end_attempt(attempt, charge_us, report, now)
         if engine is not None and engine.is_draining:
             self._release_if_drained(link, engine)

@@ -43,6 +43,8 @@ class Waiter(msgspec.Struct, gc=False, eq=False):
     after_sequence: int = 0
     commit_number: int = 0
     """For a stream, the commit that sends its latest reply."""
+    previewed_id: int | None = None
+    """For a stream, the ID of the attempt that has produced its latest preview."""
 
 
 class EngineHandle(msgspec.Struct, gc=False, eq=False):

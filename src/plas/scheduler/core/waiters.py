@@ -6,7 +6,17 @@ Each operation takes time in proportion to the waiters that it answers or remove
 from collections.abc import Callable, Container, Iterable
 from functools import partial
 
-from plas.protocol.calls import Admitted, AnyReply, Call, CallState, Error, Results, TextDelta, Wait
+from plas.protocol.calls import (
+    OUTPUT_LOST_CAUSE,
+    Admitted,
+    AnyReply,
+    Call,
+    CallState,
+    Error,
+    Results,
+    TextDelta,
+    Wait,
+)
 from plas.protocol.engines import TEXT_CHANNEL, OutputDelta
 from plas.protocol.moves import Redirect
 from plas.scheduler.core.abandoned import AbandonedCalls, Abandonment
@@ -89,9 +99,18 @@ class Waiters:
             program.result_waiters = {}
         program.result_waiters.setdefault(after_sequence, {})[waiter] = None
 
-    def send_preview(self, call: OpenCall, delta: OutputDelta) -> None:
+    def send_preview(self, call: OpenCall, attempt_id: int, delta: OutputDelta) -> None:
         for waiter in call.streams:
+            waiter.previewed_id = attempt_id
             self._send_delta(waiter, delta)
+
+    def fail_streams(self, streams: list[Waiter], now: float) -> None:
+        """End `streams`, whose previews the result of their call would contradict."""
+        message = f"{OUTPUT_LOST_CAUSE}; discard the streamed output and resubmit the request"
+        for waiter in self._unregister(streams):
+            self._abandon(waiter, Abandonment.CLIENT_LEFT, now)
+            error = Error(waiter.request_id, "stream_diverged", message)
+            self._commits.add_reply(waiter.peer, error)
 
     def redirect_silent_waiters(self, call: OpenCall, now: float) -> None:
         """Make silent gateways ask for `call` again, and keep it for a retry in case they fail.

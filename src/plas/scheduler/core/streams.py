@@ -1,0 +1,32 @@
+"""What the loss of a real server's request means for the streams that have shown its output.
+
+Another request starts from the beginning, and repeats that output only if it is deterministic.
+"""
+
+import msgspec
+
+from plas.protocol.engines import Sampling
+from plas.scheduler.core.state import Attempt, Waiter
+
+
+class _SamplingOptions(msgspec.Struct):
+    temperature: float | None = None
+    top_k: float | None = None
+    seed: int | None = None
+
+
+def list_started_streams(attempt: Attempt) -> list[Waiter]:
+    """Return the streams that have got output of `attempt`, if it runs on a real server."""
+    call, engine = attempt.call, attempt.engine
+    if call is None or engine is None or not engine.spec.is_server:
+        return []
+    return [item for item in call.streams if item.previewed_id == attempt.record.attempt_id]
+
+
+def is_deterministic(sampling: Sampling) -> bool:
+    """Return whether the client has asked for an output that another request can repeat."""
+    try:
+        options = msgspec.json.decode(sampling.options, type=_SamplingOptions)
+    except (msgspec.DecodeError, RecursionError):
+        return False
+    return options.temperature == 0 or options.top_k == 1 or options.seed is not None
