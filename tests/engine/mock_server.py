@@ -59,8 +59,8 @@ class MockServer:
     `unavailable`, `abort`, `reason` or `tool`.
     """
 
-    def __init__(self, port: int) -> None:
-        self.url = f"http://127.0.0.1:{port}"
+    def __init__(self, port: int, host: str = "127.0.0.1") -> None:
+        self.url = f"http://{host}:{port}"
         self.model: dict[str, Any] = {"id": "mock", "max_model_len": CONTEXT_TOKENS}
         self.adapters: list[dict[str, Any]] = []
         """The further entries of `/v1/models`."""
@@ -86,7 +86,7 @@ class MockServer:
         self.open_request_count = self.rejection_count = 0
         self.max_open_request_count: int | None = None
         """A further request gets status 503, as with vLLM's `--max-num-queued-reqs`."""
-        self._port = port
+        self._host, self._port = host, port
         self._thread: threading.Thread | None = None
 
     def start(self) -> None:
@@ -110,7 +110,7 @@ class MockServer:
         application.router.add_get("/{name}", self._get_document)
         runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=0.01)
         await runner.setup()
-        await web.TCPSite(runner, "127.0.0.1", self._port).start()
+        await web.TCPSite(runner, self._host, self._port).start()
         started.set()
         await self._stopped.wait()
         await runner.cleanup()

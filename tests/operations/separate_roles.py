@@ -43,10 +43,10 @@ class SeparateRoles(ExitStack):
         (self.volume / "..data_tmp").replace(link)
         shutil.rmtree(previous_version, ignore_errors=True)
 
-    def start_role(self, role, *arguments, name=None, **options):
-        command = [*PLAS, role, f"--config={self.config_path}", *map(str, arguments)]
+    def start_role(self, role, *arguments, name=None, prefix=()):
+        command = [*prefix, *PLAS, role, f"--config={self.config_path}", *map(str, arguments)]
         with (self.directory / f"{name or role}.log").open("a") as log:
-            process = self.enter_context(subprocess.Popen(command, stderr=log, **options))
+            process = self.enter_context(subprocess.Popen(command, stderr=log))
         self.callback(process.kill)
         self.processes[name or role] = process
         return process
@@ -54,11 +54,14 @@ class SeparateRoles(ExitStack):
     def start_cell(self):
         """Start all roles except the engine hosts."""
         self.start_role("store", "--data-dir", self.directory / "store")
-        position_path = self.directory / "position"
-        self.start_role("scheduler", "--listen", self.scheduler, "--position-file", position_path)
+        self.start_scheduler()
         self.start_role("gateway", "--listen", self.gateway)
         run_plas("init", "--config", self.config_path).check_returncode()
         wait_until(lambda: "listening on" in self.read_log("gateway"))
+
+    def start_scheduler(self):
+        position_path = self.directory / "position"
+        self.start_role("scheduler", "--listen", self.scheduler, "--position-file", position_path)
 
     def read_log(self, name):
         return (self.directory / f"{name}.log").read_text()

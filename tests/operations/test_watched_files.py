@@ -13,7 +13,7 @@ from plas.runtime.config import AuthSettings
 from plas.runtime.file_watcher import SETTLE_TIME_S
 from tests.engine.helpers import wait_until
 from tests.models.fleet import SIMULATED_MODELS, ModelFleet
-from tests.operations.helpers import AUTH_TABLE, get_response, run_plas, write_settings
+from tests.operations.helpers import AUTH_TABLE, get_response, run_plas, submit_call, write_settings
 from tests.operations.separate_roles import SeparateRoles
 from tests.operations.test_reload_outcome import ROTATED_TABLE, list_accepted_keys
 
@@ -51,15 +51,13 @@ def test_shorter_retention_waits_for_a_signal(fleet):
     fleet.write_volume(f"retention_s = 86400\n{AUTH_TABLE}")
     fleet.start_cell()
     fleet.start_role("engine")
-    body = {"messages": [{"role": "user", "content": "task"}], "max_tokens": 2}
-    body["program_id"] = "p"
-    wait_until(lambda: fleet.send_request("/v1/chat/completions", body=body).is_success)
+    wait_until(lambda: submit_call(fleet.url, "p", key="tenant-key").is_success)
     fleet.write_volume(f"retention_s = 1\n{AUTH_TABLE}")
     wait_until(lambda: "a shorter retention_s" in fleet.read_log("scheduler"))
     time.sleep(QUIET_PERIOD_S)
     assert fleet.send_request("/v1/programs/p").status_code == 200
     fleet.processes["scheduler"].send_signal(signal.SIGHUP)
-    wait_until(lambda: fleet.send_request("/v1/programs/p").status_code == 404)
+    wait_until(lambda: "program_deleted" in fleet.send_request("/v1/programs/p").text)
 
 
 def test_every_listener_presents_a_renewed_certificate(fleet):

@@ -22,8 +22,14 @@ from plas.cli.options import (
     parse_positive_int,
     parse_speeds,
 )
-from plas.cli.server_options import add_server_arguments, build_server_settings
+from plas.cli.server_options import (
+    add_discovery_arguments,
+    add_server_arguments,
+    build_discovery_source,
+    build_server_settings,
+)
 from plas.engine.clock import ModelClock
+from plas.engine.discovery.source import Source
 from plas.engine.host.process import run_until_stopped
 from plas.engine.host.server import EngineHost
 from plas.engine.simulated.context_store import create_shared_store
@@ -37,11 +43,15 @@ from plas.runtime.reload import start_reloading
 from plas.runtime.security import is_loopback
 
 
-def parse_loopback_address(text: str) -> tuple[str, int]:
+def parse_address(text: str) -> tuple[str, int]:
     try:
-        host, port = split_address(text)
+        return split_address(text)
     except ValueError as error:
         raise argparse.ArgumentTypeError(str(error)) from error
+
+
+def parse_loopback_address(text: str) -> tuple[str, int]:
+    host, port = parse_address(text)
     if not is_loopback(host):
         raise argparse.ArgumentTypeError(
             f"standalone engines have no authentication, so {host!r} must be a loopback address"
@@ -102,19 +112,30 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="N",
         help="number of simulated engines (default: %(default)s)",
     )
+    parser.add_argument(
+        "--readiness-listen",
+        type=parse_address,
+        metavar="HOST:PORT",
+        help="answer `GET /ready` there, with 200 while the host serves and 503 otherwise",
+    )
     add_server_arguments(parser)
+    add_discovery_arguments(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
+    source = build_discovery_source(arguments)
     if arguments.standalone:
-        if arguments.server_url or arguments.ledger_dir:
-            raise ConfigError("--server-url and --ledger-dir require --config, not --standalone")
+        if arguments.server_url or arguments.ledger_dir or arguments.readiness_listen:
+            raise ConfigError(
+                "--server-url and --ledger-dir require --config, not --standalone, and so does "
+                "--readiness-listen"
+            )
         uvloop.run(_run_standalone(arguments))
         return 0
     if arguments.time_scale:
         raise ConfigError("--time-scale requires --standalone; a fleet's is in its configuration")
     config = load_node_config(arguments.config, arguments.cell)
-    uvloop.run(_run_host(config, arguments))
+    uvloop.run(_run_host(config, arguments, source))
     return 0
 
 
@@ -130,48 +151,66 @@ def _build_spec(arguments: argparse.Namespace, index: int, shard_count: int) -> 
     )
 
 
-async def _run_host(config: ClusterConfig, arguments: argparse.Namespace) -> None:
-    engine_count = len(arguments.server_url) or arguments.engines
+async def _run_host(
+    config: ClusterConfig, arguments: argparse.Namespace, source: Source | None
+) -> None:
     host = EngineHost(
         config,
         arguments.cell,
         arguments.name,
-        engine_count,
+        0 if source else len(arguments.server_url) or arguments.engines,
         arguments.ledger_dir,
         arguments.server_url,
         arguments.first_engine_index,
     )
     shard_count = config.get_shard_count(arguments.cell) or 1
-    services = [host.run()]
+    services, is_ready = [host.run], host.is_serving
     config_handlers: list[Callable[[ClusterConfig], None]] = []
-    if arguments.server_url:
+    servers = None
+    if arguments.server_url or source:
         # The adapter loads NumPy and ZeroMQ, which a host of simulated engines does not need.
         from plas.engine.adapter.driver import ServerDriver
         from plas.engine.adapter.fleet_model import FleetModel
+        from plas.engine.discovery.servers import DiscoveredServers
 
         model = FleetModel(arguments.server_model, host.list_fleet_models)
-        for index, settings in enumerate(build_server_settings(arguments)):
+
+        def create_driver(config: ClusterConfig, index: int, url: str) -> ServerDriver:
             spec = _build_spec(arguments, index, shard_count)
-            driver = ServerDriver(host, config, spec=spec, settings=settings, model=model)
-            services.append(driver.run())
-            config_handlers.append(driver.apply_config)
+            settings = build_server_settings(arguments, url)
+            return ServerDriver(host, config, spec=spec, settings=settings, model=model)
+
+        drivers: list[ServerDriver | DiscoveredServers] = [
+            create_driver(config, index, url) for index, url in enumerate(arguments.server_url)
+        ]
+        if source:
+            timeout_s = arguments.drain_timeout_s
+            servers = DiscoveredServers(host, config, source, create_driver, timeout_s)
+            drivers, is_ready = [servers], servers.is_ready
+        services += (driver.run for driver in drivers)
+        config_handlers += (driver.apply_config for driver in drivers)
     else:
         store = create_shared_store(HOST_TIER_PRESETS.get(arguments.engine_preset))
         for index in range(arguments.engines):
             spec = _build_spec(arguments, index, shard_count)
             host.add_engine(SimulatedEngine(spec, config.policy, random.Random(), None, store))
+    if arguments.readiness_listen:
+        from plas.engine.host.readiness import serve_readiness
+
+        services.append(lambda: serve_readiness(arguments.readiness_listen, is_ready))
 
     def apply_config(reloaded: ClusterConfig, _is_requested: bool) -> None:
         for handle_config in config_handlers:
             handle_config(reloaded)
 
-    start_reloading(
-        config,
-        arguments.config,
-        lambda: load_node_config(arguments.config, arguments.cell),
-        apply_config,
-    )
-    await run_until_stopped(services, lambda: host.drain(arguments.drain_timeout_s))
+    async def drain_host() -> None:
+        if servers is not None:
+            await servers.hand_over()
+        await host.drain(arguments.drain_timeout_s)
+
+    path = arguments.config
+    start_reloading(config, path, lambda: load_node_config(path, arguments.cell), apply_config)
+    await run_until_stopped([run_service() for run_service in services], drain_host)
 
 
 async def _run_standalone(arguments: argparse.Namespace) -> None:

@@ -22,6 +22,27 @@ class HostSummary(msgspec.Struct, array_like=True, gc=False):
     """The engines that the host should have, which is 0 once it drains in order to stop."""
     missing_server_urls: list[str] = []
     """Of those engines whose server does not serve."""
+    is_replaceable: bool = False
+    """Its servers are discovered, and pass to other hosts, so its loss leaves none missing."""
+
+
+class ServerClaim(Message):
+    """The servers that a host has discovered. It repeats this to one scheduler of the fleet."""
+
+    host: str
+    urls: list[str]
+    serving_urls: list[str]
+    """Those that take calls through this host."""
+    is_stopping: bool = False
+
+
+class ServerAssignment(Message):
+    """Answers a `ServerClaim`."""
+
+    urls: list[str]
+    """The host enrols these servers, and drains all others."""
+    is_spare: bool
+    """Whether other hosts serve, and none of the servers is meant for this one."""
 
 
 class ShardPosition(msgspec.Struct, array_like=True, gc=False):
@@ -91,5 +112,6 @@ class Announcement(Message):
 
 
 ShardRequest = ProgramRequest | GetStats | GetUsage | MergeUsage | ResizeRequest
-ToScheduler = ShardRequest | Hello | ReportFrame | Ping | WatchConnection | SlotMap | LoadReport
-FromScheduler = AnyReply | CommandFrame | Announcement | SlotMap | BalancerReply
+HostMessage = Hello | ReportFrame | WatchConnection | ServerClaim
+ToScheduler = ShardRequest | HostMessage | Ping | SlotMap | LoadReport
+FromScheduler = AnyReply | CommandFrame | Announcement | SlotMap | BalancerReply | ServerAssignment

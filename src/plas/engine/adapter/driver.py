@@ -9,7 +9,7 @@ from plas.engine.adapter.enrolment import Enrolment
 from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.health import PROBE_INTERVAL_S, STALL_TIMEOUT_S, StallError
 from plas.engine.adapter.server_info import ServerInfo, ServerSettings
-from plas.engine.host.server import EngineHost
+from plas.engine.host.server import DRAIN_POLL_INTERVAL_S, EngineHost
 from plas.protocol.engines import EngineSpec
 from plas.runtime.config import ClusterConfig
 
@@ -40,11 +40,21 @@ class ServerDriver:
         self._model = model
         self._client = ServerClient(settings.url, settings.api_key)
         self._enrolment: Enrolment | None = None
+        self._is_draining = False
 
     def apply_config(self, config: ClusterConfig) -> None:
         self._config = config
         if self._enrolment is not None:
             self._enrolment.apply_config(config)
+
+    async def drain(self, timeout_s: float) -> None:
+        """Let the server finish its calls, and remove it from the host. Cancel `run` afterwards."""
+        self._is_draining = True
+        if (enrolment := self._enrolment) is not None:
+            await self._host.drain_engine(enrolment.engine, timeout_s)
+            enrolment.stop()
+            while self._enrolment is not None:
+                await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
 
     async def run(self) -> None:
         """Run until cancelled."""
@@ -66,6 +76,9 @@ class ServerDriver:
                 self._log_enrolment(info, enrolment.engine.spec)
                 enrolled_at = loop.time()
                 fault = await enrolment.serve()
+                self._enrolment = None
+                if self._is_draining:
+                    return
                 logger.warning("server %s has left the fleet: %s", self._settings.url, fault)
                 if loop.time() - enrolled_at > STABLE_ENROLMENT_S:
                     stall_timeout_s, rejoin_delay_s = STALL_TIMEOUT_S, 0.0
@@ -86,7 +99,7 @@ class ServerDriver:
                 info = await discover_server(client, self._settings, model, isolates_tenants)
                 if fault is not None:
                     await self._confirm_recovery(info, fault, loop.time() - started_at)
-                if self._host.is_draining:
+                if self._host.is_draining or self._is_draining:
                     await asyncio.Future()
                 self._model.check_name(info.model)
                 return info

@@ -81,6 +81,7 @@ class Enrolment:
         self._count_tasks: set[asyncio.Task[None]] = set()
         self._busy_counts: Counter[int] = Counter()
         self._task_group = asyncio.TaskGroup()
+        self._is_stopped = asyncio.Event()
         self._expects_isolation = asyncio.Event()
         """The host's file has API keys, or a call has come from a gateway that has them."""
         self.apply_config(config)
@@ -100,13 +101,20 @@ class Enrolment:
             subscription = self._task_group.create_task(self._subscribe_to_events())
             polling = self._task_group.create_task(self._follow_load())
             salt_test = self._task_group.create_task(self._test_cache_salt())
-            fault = await self._breaker.wait_for_fault()
-            for task in (subscription, polling, salt_test, *self._count_tasks):
+            check = self._task_group.create_task(self._breaker.wait_for_fault())
+            check.add_done_callback(lambda _: self.stop())
+            await self._is_stopped.wait()
+            fault = check.result() if check.done() else ServerError("it has been removed")
+            for task in (check, subscription, polling, salt_test, *self._count_tasks):
                 task.cancel()
             reason = f"the server failed: {fault}"
             self.engine.abandon_attempts(reason, self._host.clock.get_time())
             self._host.remove_engine(self.engine, reason)
             return fault
+
+    def stop(self) -> None:
+        """Make `serve` return. Other engines retry the open calls."""
+        self._is_stopped.set()
 
     def load_conversation(self, dispatch: Dispatch) -> None:
         self._start_operation(dispatch, self._load_conversation(dispatch))

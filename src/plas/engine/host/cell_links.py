@@ -8,6 +8,7 @@ from plas.protocol import rpc
 from plas.protocol.calls import AnyReply
 from plas.protocol.engines import CommandFrame
 from plas.protocol.slots import ShardAddress, SlotMapCache
+from plas.protocol.wire import ServerAssignment
 from plas.runtime.config import ClusterConfig
 from plas.runtime.directory import Directory, MapRequest
 
@@ -17,7 +18,7 @@ class CellLinks:
         self,
         config: ClusterConfig,
         own_cell: int,
-        on_message: Callable[[int, AnyReply | CommandFrame], None],
+        on_message: Callable[[int, AnyReply | CommandFrame | ServerAssignment], None],
         on_owner_change: Callable[[int, int], None],
     ) -> None:
         """The first argument of both callbacks is the cell."""

@@ -21,6 +21,8 @@ class HostedEngine:
         """The first one that has a lease is that of the primary shard."""
         self.is_offered = True
         """If false, the engine drains from all shards, and keeps its `assigned_groups`."""
+        self.is_leaving = False
+        """If true, the engine is not offered again."""
         self._index = engine.spec.engine
         self._groups: list[EngineGroup] = []
         """Those that have the engine, draining or not."""
@@ -38,6 +40,9 @@ class HostedEngine:
         others = [other for other in self.assigned_groups if other is not group]
         if any(other.is_available for other in others):
             self.assigned_groups[:] = others
+
+    def is_serving(self) -> bool:
+        return self.is_offered and any(group.is_available for group in self._groups)
 
     def is_stranded(self) -> bool:
         """Return whether no assigned shard has given a lease for too long."""

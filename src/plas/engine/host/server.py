@@ -24,13 +24,15 @@ from plas.protocol.engines import (
 )
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import ShardAddress
-from plas.protocol.wire import HostSummary
+from plas.protocol.wire import HostSummary, ServerAssignment, ServerClaim
 from plas.runtime.config import ClusterConfig
 
 FLUSH_INTERVAL_S = 0.002
 """Wall seconds between frames to a shard. A frame costs both ends more than its reports do."""
 DRAIN_POLL_INTERVAL_S = 0.05
 PROMPT_RETRY_INTERVAL_S = 0.25
+ASSIGNER_CELL_COUNT = 3
+"""Discovered servers are assigned by the first of this many cells whose shard 0 has an owner."""
 
 logger = logging.getLogger(__name__)
 
@@ -50,9 +52,11 @@ class EngineHost:
 
         It starts in shard `first_engine_index` + i of `cell`, modulo the cell's shard count.
         """
-        self._name, self._incarnation = name, secrets.randbits(63)
+        self.name, self._incarnation = name, secrets.randbits(63)
         self._engine_count = engine_count
-        self._server_urls = server_urls
+        self._server_urls = dict(enumerate(server_urls))
+        self.on_server_assignment: Callable[[ServerAssignment], None] | None = None
+        """Set if the host discovers its servers."""
         self._first_engine_index = first_engine_index
         self._initial_shard_count = config.get_shard_count(cell) or 1
         self._cell = cell
@@ -106,6 +110,43 @@ class EngineHost:
         except TimeoutError:
             attempt_count = sum(len(group.dispatches) for group in self._groups.values())
             logger.warning("the drain timed out; %d attempts will be retried", attempt_count)
+
+    async def drain_engine(self, engine: Engine, timeout_s: float) -> None:
+        """Give `engine` no more calls. Return once its attempts are settled, or it has failed."""
+        if (hosted := self._attachments.engines.get(index := engine.spec.engine)) is None:
+            return
+        hosted.is_leaving = True
+        self._set_offered(engine, False)
+        try:
+            async with asyncio.timeout(timeout_s):
+                while any(index in group.engines for group in self._attachments.groups.values()):
+                    await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
+        except TimeoutError:
+            logger.warning("the drain of %s timed out; its calls will be retried", engine.spec.name)
+
+    def get_serving_indexes(self) -> set[int]:
+        """Return those of the engines that can get calls from a shard."""
+        return {index for index, hosted in self._attachments.engines.items() if hosted.is_serving()}
+
+    def is_serving(self) -> bool:
+        """Return whether an engine of a model that the fleet serves can get calls."""
+        names = self._links.slot_maps.current.model_table.list_served_names()
+        engines = self._attachments.engines.values()
+        return any(item.is_serving() and item.engine.spec.model in names for item in engines)
+
+    def set_expected_servers(self, urls_by_index: dict[int, str]) -> None:
+        """Replace the servers that count as missing while they do not serve."""
+        if urls_by_index != self._server_urls:
+            self._engine_count, self._server_urls = len(urls_by_index), urls_by_index
+            self._send_summary()
+
+    def send_claim(self, claim: ServerClaim) -> None:
+        """`on_server_assignment` gets the answer, unless no assigner can be reached."""
+        connections = (
+            self._links.get_connection((cell, 0)) for cell in self._list_assigner_cells()
+        )
+        if connection := next(filter(None, connections), None):
+            connection.send(claim)
 
     def add_engine(self, engine: ShareableEngine) -> None:
         index = engine.spec.engine
@@ -186,14 +227,21 @@ class EngineHost:
 
     def _set_offered(self, engine: Engine, is_offered: bool) -> None:
         hosted, now = self._attachments.engines[engine.spec.engine], self.clock.get_time()
-        hosted.is_offered = is_offered and not self.is_draining
+        hosted.is_offered = is_offered and not (self.is_draining or hosted.is_leaving)
         hosted.update_attachments(now)
         self._update_groups(now)
         self._schedule_flush()
 
+    def _list_assigner_cells(self) -> list[int]:
+        slot_map = self._links.slot_maps.current
+        cells = filter(
+            slot_map.get_shard_count, slot_map.cells if self.on_server_assignment else ()
+        )
+        return sorted(cells)[:ASSIGNER_CELL_COUNT]
+
     def _create_group(self, shard: ShardAddress) -> EngineGroup:
         send, time_scale = partial(self._send, shard), self.clock.time_scale
-        return EngineGroup(shard[1], self._name, self._incarnation, time_scale, send, shard[0])
+        return EngineGroup(shard[1], self.name, self._incarnation, time_scale, send, shard[0])
 
     def _update_groups(self, now: float) -> None:
         """Start and stop the heartbeats of groups, and the connections to their cells."""
@@ -201,14 +249,19 @@ class EngineHost:
         self._groups = self._attachments.get_used_groups(self._links.slot_maps.current)
         for shard in previous_groups.keys() - self._groups.keys():
             previous_groups[shard].stop_heartbeats(now)
-        self._links.set_cells({cell for cell, _ in self._groups})
+        self._links.set_cells({cell for cell, _ in self._groups}.union(self._list_assigner_cells()))
         for shard in sorted(self._groups.keys() - previous_groups.keys()):
             self._handle_owner_change(*shard)
 
-    def _handle_message(self, cell: int, message: AnyReply | CommandFrame) -> None:
+    def _handle_message(
+        self, cell: int, message: AnyReply | CommandFrame | ServerAssignment
+    ) -> None:
         if isinstance(message, CommandFrame):
             if (group := self._groups.get((cell, message.shard))) is not None:
                 self._handle_frame(group, message, self.clock.get_time())
+        elif isinstance(message, ServerAssignment):
+            if self.on_server_assignment is not None:
+                self.on_server_assignment(message)
         elif message.request_id in self._pending_replies:
             _, future = self._pending_replies[message.request_id]
             if not future.done():
@@ -242,8 +295,9 @@ class EngineHost:
     def _send_summary(self) -> None:
         engine_count = 0 if self.is_draining else self._engine_count
         engines = self._attachments.engines
-        missing_urls = [url for index, url in enumerate(self._server_urls) if index not in engines]
-        summary = HostSummary(self._name, self._incarnation, engine_count, missing_urls)
+        missing_urls = [url for index, url in self._server_urls.items() if index not in engines]
+        summary = HostSummary(self.name, self._incarnation, engine_count, missing_urls)
+        summary.is_replaceable = self.on_server_assignment is not None
         self._links.own_directory.set_host_summary(summary)
 
     def _schedule_flush(self) -> None:

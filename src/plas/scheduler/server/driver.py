@@ -26,7 +26,14 @@ from plas.protocol.engines import Hello, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMap
 from plas.protocol.statistics import StoreStatus
-from plas.protocol.wire import Announcement, PeerRole, Ping, ToScheduler, WatchConnection
+from plas.protocol.wire import (
+    Announcement,
+    PeerRole,
+    Ping,
+    ServerClaim,
+    ToScheduler,
+    WatchConnection,
+)
 from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
 from plas.scheduler.core.shard import Shard
@@ -43,6 +50,7 @@ from plas.scheduler.server.pipeline import (
     CommitPipeline,
     choose_commit_interval_s,
 )
+from plas.scheduler.server.server_assigner import ServerAssigner
 from plas.scheduler.server.slot_maps import StoredSlotMap
 from plas.scheduler.server.stats_reply import build_stats
 from plas.store.interface import (
@@ -84,6 +92,7 @@ class SchedulerServer:
         self.recovery_version = 0
         """That of the last heartbeat's `Membership`."""
         self._host_registry = HostRegistry()
+        self._server_assigner = ServerAssigner()
         self._departures = DepartureTracker()
         self._config = config
         self._name = name
@@ -244,6 +253,9 @@ class SchedulerServer:
                 continue
             if isinstance(message, LoadReport):
                 self.balancing.answer_report(connection, message)
+                continue
+            if isinstance(message, ServerClaim):
+                connection.send(self._server_assigner.answer_claim(message, time.monotonic()))
                 continue
             shard = shards.get(message.shard)
             if shard is None:

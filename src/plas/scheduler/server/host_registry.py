@@ -55,14 +55,15 @@ class HostRegistry:
         )
         for name, entry in list(self._entries.items()):
             can_expire = not requires_replacement or self._engine_count >= entry.cell_engine_count
-            if can_expire and now - entry.last_ping_at > MISSING_HOST_RETENTION_S:
+            has_expired = can_expire and now - entry.last_ping_at > MISSING_HOST_RETENTION_S
+            if has_expired or (entry.summary.is_replaceable and entry.is_lost()):
                 del self._entries[name]
 
     def list_lost_hosts(self) -> tuple[LostHost, ...]:
         return tuple(
             LostHost(name, entry.summary.engine_count, entry.last_ping_at, entry.cell_engine_count)
             for name, entry in self._entries.items()
-            if entry.is_lost()
+            if entry.is_lost() and not entry.summary.is_replaceable
         )
 
     def list_missing_servers(self) -> dict[str, list[str]]:
