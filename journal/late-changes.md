@@ -29,4 +29,7 @@ at the last miss. That clock runs no faster than real time, so the error is agai
 - In a resize, each exported page has the age of its program's last miss. A change whose slot has moved in a resize that
   has since ended gets 503 from its gateway. The first version did that for any moved slot: plain cancellations then often
   got 503 during a resize, and a miss in the source was still unknown to a request that began at the target.
+- A program that does not exist is not exported, so its miss stays behind. Random resizes around a late deletion lost results in 4 of 150
+  seeds, each time because the slot had returned to the shard to which the deletion was first sent. The end of a resize therefore
+  counts as a miss of every program. That costs a 503 for the changes in flight at that moment.
 - A late call is not a change in this sense: it destroys nothing, and its ID keeps it from running twice.

@@ -3,7 +3,7 @@
 import pytest
 
 from plas.protocol import calls
-from plas.protocol.moves import ExportProgram, ImportProgram, Move, PurgeTenantText
+from plas.protocol.moves import ExportProgram, ImportProgram, ListPrograms, Move, PurgeTenantText
 from plas.protocol.routing import build_program_key
 from plas.scheduler.core import late_changes
 from tests.scheduler.guarded_shard import patch_slot_guard
@@ -47,6 +47,16 @@ def test_completed_deletion_of_a_tenant_rejects_an_earlier_one(build_harness, mo
     harness = build_harness()
     harness.shard.handle_resize_request(GATEWAY_PEER, PurgeTenantText(-1, 0, "t", 0), harness.now)
     harness.submit("c0")
+    [reply] = harness.send(calls.DeleteProgram, arrived_at=harness.now - 1)
+    assert reply.code == "outcome_unknown"
+
+
+def test_next_owner_rejects_a_change_from_before_the_end_of_a_resize(build_harness, monkeypatch):
+    patch_slot_guard(monkeypatch)
+    harness, request = build_harness(), ListPrograms(-1, 0, 0, None, ends_resize=True)
+    harness.shard.handle_resize_request(GATEWAY_PEER, request, harness.now)
+    harness.submit("c0")
+    harness.restart()
     [reply] = harness.send(calls.DeleteProgram, arrived_at=harness.now - 1)
     assert reply.code == "outcome_unknown"
 

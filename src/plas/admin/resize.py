@@ -131,11 +131,11 @@ class Coordinator:
         for cell in slot_map.cells | decided.cells:
             fleet.offer_slot_map(cell, decided)
 
-    async def _spread_map(self, slot_map: SlotMap) -> None:
+    async def _spread_map(self, slot_map: SlotMap, ends_resize: bool = False) -> None:
         """Wait until every shard has stored `slot_map`, or a later one."""
 
         async def wait_for_shard(cell: int, shard: int) -> None:
-            request = ListPrograms(0, shard, slot_map.version, None)
+            request = ListPrograms(0, shard, slot_map.version, None, ends_resize=ends_resize)
             while not isinstance(await self._fleet.fetch(cell, copy(request)), ProgramKeys):
                 self._fleet.offer_slot_map(cell, slot_map)
                 await self._fleet.sleep(POLL_INTERVAL_S)
@@ -236,7 +236,8 @@ class Coordinator:
             usage = await fleet.fetch(cell, GetUsage(0, shard))
             assert isinstance(usage, ShardUsage)
             await fleet.fetch(heir_cell, MergeUsage(0, heir_shard, usage.records))
-        await self._spread_map(slot_map)  # A store that skips a resize counts as an old backup.
+        # A store that skips a resize counts as an old backup.
+        await self._spread_map(slot_map, ends_resize=True)
         await self._publish_map(
             slot_map,
             cells=resize.target_cells,

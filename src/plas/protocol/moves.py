@@ -126,6 +126,8 @@ class ListPrograms(Message):
     after_key: str | None
     tenant: str | None = None
     """If set, list the programs of this tenant that are not deleted instead."""
+    ends_resize: bool = False
+    """The shard is about to stop asking other shards which changes have missed its programs."""
 
 
 class PurgeStalePrograms(Message):

@@ -48,6 +48,10 @@ class LateChanges:
             _, evicted_at = self._missed_at.popitem(last=False)
             self._any_missed_at = max(self._any_missed_at, evicted_at)
 
+    def record_miss_of_all(self, now: float) -> None:
+        """A resize has moved slots here, without the misses of programs that did not exist."""
+        self._any_missed_at, self.missed_uptime_s = now, self._clock.uptime_s
+
     def check_change(self, request: ChangeRequest) -> None:
         """Raise `RequestError` if `request` must not change its program."""
         missed_at = self.get_miss_time(build_program_key(request.tenant, request.program_id))

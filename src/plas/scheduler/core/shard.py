@@ -342,6 +342,8 @@ class Shard:
         assert self._guard is not None and self._stale is not None
         self.statistics.observe_slot_map(self._guard.slot_maps.current, now)
         if isinstance(request, ListPrograms):
+            if request.ends_resize:
+                self._late_changes.record_miss_of_all(now)
             self._exporter.list_programs(peer, request, now)
         elif isinstance(request, PurgeTenantText):
             self._late_changes.record_miss(request.tenant, now)
