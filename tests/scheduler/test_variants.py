@@ -72,3 +72,14 @@ def test_unloaded_variant_is_not_awaited_again_after_a_takeover(adapter_host):
     harness.host.complete_next()
     harness.restart()
     assert harness.submit("c1", model_name="sql")[0].code == "model_not_found"
+
+
+def test_overflow_waits_for_the_larger_engine_of_its_variant_to_restart(adapter_host):
+    harness = adapter_host.harness
+    harness.add_host(context_tokens=48_000, variants=("sql",)).report(EngineFailed(0))
+    harness.submit("c0", model_name="sql")
+    adapter_host.complete_next(outcome="failed", reason=CONTEXT_OVERFLOW_PREFIX + "40000 tokens")
+    harness.advance(100, harness.host, adapter_host)
+    host = harness.add_host(context_tokens=48_000, variants=("sql",))
+    harness.advance(1, harness.host, adapter_host, host)
+    assert host.complete_next().variant == "sql"

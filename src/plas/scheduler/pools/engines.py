@@ -49,6 +49,8 @@ class PoolEngines:
         seen_at = min(record.context_lost_at or now, now)
         self.context_tokens.record_value(record.context_tokens, seen_at)
         self.context_tokens.record_value(0, now)
+        self._variant_contexts: dict[str, RecentMaximum] = {}
+        """Like `context_tokens`, for the engines that list each name. They are not logged."""
         self._is_model_simulated = record.model in ("", SIMULATED_MODEL)
         self._borrowing_since = self._summarized_at = now
         self._time_scale = time_scale
@@ -101,20 +103,32 @@ class PoolEngines:
 
     def is_context_absent(self, min_context_tokens: int, variant: str) -> bool:
         """Return whether only a recent engine, or another shard's, exceeds `min_context_tokens`."""
-        tokens = (
-            self.fleet.variants.get(variant, 0) if variant else self.context_tokens.get_maximum()
-        )
-        other_tokens = min(tokens, self._limits.context_tokens)
+        recent = self._variant_contexts.get(variant) if variant else self.context_tokens
+        other_tokens = min(recent.get_maximum() if recent else 0, self._limits.context_tokens)
         return self.find_max_context_tokens(variant) <= min_context_tokens < other_tokens
 
     def record_engines(self, now: float) -> None:
         """Remember the variants and the longest context of the current engines."""
-        names = {name for engine in self.usable for name in engine.spec.variants}
+        names, lengths = set(), dict(self.fleet.variants)
+        for spec in (engine.spec for engine in self.usable):
+            for name in spec.variants:
+                names.add(name)
+                tokens = spec.context_tokens or self._limits.context_tokens
+                lengths[name] = max(lengths.get(name, 0), tokens)
+        self._record_variant_contexts(lengths, now)
         engine_count = max(len(self.usable), self.fleet.engine_count)
         self.variants.update_listing(names, self.fleet.variants, engine_count, now)
         own_tokens = self.find_max_context_tokens() if self.usable else 0
         fleet_tokens = self.fleet.context_tokens if self.fleet.has_servers else 0
         self.context_tokens.record_value(max(own_tokens, fleet_tokens), now)
+
+    def _record_variant_contexts(self, lengths: dict[str, int], now: float) -> None:
+        contexts = self._variant_contexts
+        for name in contexts.keys() | lengths.keys():
+            recent = contexts.setdefault(name, RecentMaximum(self.context_tokens.window_s))
+            recent.record_value(lengths.get(name, 0), now)
+            if not recent.get_maximum():
+                del contexts[name]
 
 
 def sum_speeds(engines: Iterable[EngineHandle]) -> float:
