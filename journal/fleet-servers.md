@@ -67,6 +67,10 @@ the contexts that move, twice, and the lender's own peak follows within a minute
 
 - **The first second.** With periodic reports alone, `/v1/cluster` showed all engines before the other shards knew of them, and a long prompt
   failed for good. A longer context is now reported and announced at once.
+- **Fractions by claims alone rejected bursts.** With 100 of a server's 640 slots held by one of four shards, another had 1% of the slots
+  and of the speed, and rejected 28 of 30 new programs that one shard admits. Dividing half of the free slots equally left 22 rejections;
+  admission with the speed that the shard's present claim will get left none. Dividing all free slots would stop a lone busy shard
+  of 16 at 36% of the limit, by calculation.
 - **An engine without a lease stayed suspended** when a healthy shard joined it. A test of a failed cell found that.
 - **A host forgot a cell's epochs** with its connection. After a recovery, that cell repeated them, and the host obeyed none of its owners.
 - **The check for work without a lease saw nothing,** because the ledger dates such work back to the end of the lease.

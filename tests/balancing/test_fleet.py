@@ -287,3 +287,13 @@ def test_host_of_a_cell_that_a_resize_has_not_added_yet_serves_the_others(start_
     fleet.resize(2)
     fleet.run_for(SETTLE_S)
     assert fleet.count_engines() == [1, 1]
+
+
+def test_quiet_shard_admits_a_burst_while_its_shared_engine_has_free_slots(start_fleet):
+    fleet = start_fleet(1, 0, 0, 0)
+    fleet.start_calls(fleet.list_program_ids((0, 0), 100, "busy"), output_tokens=3000)
+    fleet.run_for(2)
+    fleet.start_calls(fleet.list_program_ids((3, 0), 40, "burst"))
+    fleet.run_for(2)
+    assert not fleet.statuses[429]
+    assert fleet.fetch_status()["live_program_count"] == 140

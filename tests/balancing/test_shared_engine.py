@@ -54,7 +54,7 @@ def test_fractions_follow_the_claims_and_each_shard_sees_the_load_of_the_other(o
     hosted.update_attachments(0.0)
     assert [owner.take_reports(EngineShare)[-1] for owner in owners] == [
         EngineShare(0, 0.25, 2, False, 0, 0, 2.0),
-        EngineShare(0, 0.75, 2, True, 1, dispatch.prompt_tokens, 0.0),
+        EngineShare(0, 0.75, 2, True, 1, dispatch.prompt_tokens, 0.0, 2.0),
     ]
 
 

@@ -123,7 +123,7 @@ def run_virtual_fleet(directory, cell_count, shard_count=1, has_servers=False, s
     run_host, handle_command = EngineHost.run, EngineGroup._handle_command
 
     def record_host(host):
-        fleet.hosts[host._name] = host
+        fleet.hosts[host.name] = host
         return run_host(host)
 
     def record_dispatch(group, command, now):

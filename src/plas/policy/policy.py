@@ -118,6 +118,8 @@ class PlasPolicy:
 
     def check_admission(self, tenant: str, is_retry: bool, now: float) -> Rejection | None:
         state = self._tenants.ensure_tenant(tenant)
+        if self._promotions.costs.shard_count > 1:
+            self._admission.total_speed = self._predict_speed()
         rejection = self._slots.check_new_program(state, now)
         rejection = rejection or self._admission.check_new_program(state, is_retry, now)
         if rejection is not None and not is_retry:
@@ -285,6 +287,15 @@ class PlasPolicy:
         self._slots.apply_shares(shares)
         self._promotions.costs.apply_shares(shares or [WHOLE_ENGINE])
         self._admission.total_speed = self._promotions.costs.total_speed
+
+    def _predict_speed(self) -> float:
+        """Return the shard's speed once the hosts know its claim, which a burst can have raised."""
+        claim, speed = self._slots.used_count / max(len(self._pool.loads), 1), 0.0
+        for load in self._pool.loads:
+            share = load.handle.share
+            fraction = (claim + 1) / (claim + share.other_slot_count + share.shard_count)
+            speed += load.spec.speed * max(fraction, share.fraction)
+        return speed or self._admission.total_speed
 
     def _count_engines(self) -> float:
         return sum(load.fraction for load in self._pool.loads) or 1.0

@@ -32,6 +32,17 @@ def count_slots(context_tokens: int) -> float:
     return math.ceil(SLOT_FRACTIONS * ratio) / SLOT_FRACTIONS
 
 
+def _compute_part(share: EngineShare, engine_limit: int) -> float:
+    """Return the shard's part of an engine's slots, without those that other shards still hold.
+
+    Half of the free slots are divided equally, so that a busy shard leaves a quiet one enough for a
+    burst. The parts add up to at most 1, like the fractions.
+    """
+    free_part = max(1 - (share.own_slot_count + share.other_slot_count) / engine_limit, 0.0)
+    part = share.fraction + free_part / 2 * (1 / share.shard_count - share.fraction)
+    return min(part, 1 - share.other_slot_count / engine_limit)
+
+
 class ActiveSlots:
     """A program with an open call takes the slots of its largest context.
 
@@ -49,9 +60,8 @@ class ActiveSlots:
         self._lightest_rejection = LightestRejection(RETRY_AFTER_S)
 
     def apply_shares(self, shares: Iterable[EngineShare]) -> None:
-        """Take the shard's fraction of each engine's slots, unless other shards still hold them."""
         engine_limit = self.get_engine_limit()
-        parts = (min(item.fraction, 1 - item.other_slot_count / engine_limit) for item in shares)
+        parts = (_compute_part(share, engine_limit) for share in shares)
         self.engine_count = sum(max(part, 1 / SLOT_FRACTIONS / engine_limit) for part in parts)
 
     def get_engine_limit(self) -> int:

@@ -360,6 +360,8 @@ class EngineShare(Report):
     """The attempts of the other shards, and their prompt tokens."""
     other_slot_count: float = 0.0
     """The sum of the other shards' `PoolClaim.slot_count`."""
+    own_slot_count: float = 0.0
+    """The shard's claim from which the host has computed `fraction`."""
 
 
 WHOLE_ENGINE = EngineShare(0)

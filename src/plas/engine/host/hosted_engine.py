@@ -135,5 +135,6 @@ class HostedEngine:
                 other_call_count=call_count - call_counts[group],
                 other_tokens=total_tokens - tokens[group],
                 other_slot_count=total_claim - claim,
+                own_slot_count=claim,
             )
             group.set_share(share)
