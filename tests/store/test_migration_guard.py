@@ -155,7 +155,7 @@ async def test_migration_fences_a_scheduler_that_is_paused_and_unlisted(cell):
             "exchange_slot_map(9, 'map', 2, NULL)",
             f"raise_epoch(0, {epoch}, 1, NULL)",
         ):
-            with pytest.raises(psycopg.Error, match=r"upgrade this|raise_epoch.* does not exist"):
+            with pytest.raises(psycopg.Error, match=r"upgrade this|procedure .* does not exist"):
                 session.execute(f"CALL {call}")
     assert cell.postgres.execute(query) == [(epoch, commit_number)]
 
