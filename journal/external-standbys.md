@@ -13,8 +13,12 @@ under `*`, which Patroni's strict mode sets when it has no standby, `pg_receivew
 A standby is a physical client that reports a replay position and is not in `plas.read_replicas`, so an archiver needs no declaration here.
 A setting that names only archivers is honored, unless the URL has several hosts or a standby is attached.
 
-**Cost.** One query of `pg_stat_get_wal_senders` per write, which was not measured. The role needs `pg_monitor`, without which no flush
-position is visible. The replicated store skips the check: its setting is never empty, and names only members.
+**Cost.** One query of `pg_stat_get_wal_senders` per write, which was not measured. The replicated store skips the check: its setting is never empty, and names only members.
+
+**Without `pg_monitor`** the primary shows no flush position. Refusing such a role stopped set-ups that 0.4.0 served. A standby tells any role its own
+position, so the client's monitors poll the URL's other hosts while a write waits. That is not the only mechanism, because a URL with one name for a
+floating primary lists no standby; only that case still needs the privilege. A standby's current timeline is not visible either, so the primary must
+also have enough standbys attached. Client names alone would not do: they show neither an undeclared archiver nor a checkpointer that lags.
 
 ## Dumps
 

@@ -2,14 +2,17 @@
 
 import signal
 import subprocess
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, asynccontextmanager, contextmanager
+from urllib.parse import urlsplit
 
 import psutil
 import pytest
 
 from plas.deploy.member.context import find_program
 from plas.store.interface import CommitStatus, SchedulerRow, StoreUnavailableError
+from plas.store.postgres.client import PostgresStore
 from tests.store.postgres_server import wait_for_condition
+from tests.store.servers import LAYOUT
 from tests.store.test_postgres import read_rejection
 from tests.store.test_postgres_proofs import connect_store
 from tests.store.writer import build_batch, open_and_acquire, retry_until_available
@@ -131,10 +134,51 @@ async def test_archiver_suffices_if_the_setting_names_nothing_else(postgres, sto
         await assert_acknowledged(store)
 
 
-async def test_role_that_cannot_see_the_standbys_is_rejected(postgres, store):
+def share_schema(postgres):
     postgres.execute(
         "GRANT USAGE ON SCHEMA plas_cell_0 TO PUBLIC",
         "GRANT ALL ON ALL TABLES IN SCHEMA plas_cell_0 TO PUBLIC",
     )
+
+
+@asynccontextmanager
+async def connect_without_pg_monitor(postgres, standby_url):
+    """Yield an open store whose URL lists the primary and the standby."""
+    standby_address = urlsplit(standby_url).netloc.rpartition("@")[2]
+    url = postgres.url.replace(f":{postgres.port}/", f":{postgres.port},{standby_address}/")
+    store = PostgresStore(f"{url}?role=pg_signal_backend", 0)
+    try:
+        await retry_until_available(lambda: store.open(LAYOUT))
+        yield store
+    finally:
+        await store.close()
+
+
+@pytest.mark.parametrize("operation", WRITES)
+async def test_role_without_pg_monitor_asks_the_standby(postgres, store, tmp_path, operation):
+    share_schema(postgres)
+    with run_archiver(postgres, tmp_path, "barman"), postgres.run_standby("a") as (url, standby):
+        postgres.change_setting("synchronous_standby_names", "ANY 1 (*)")
+        async with connect_without_pg_monitor(postgres, url) as unprivileged_store:
+            with pause_process(standby, "walreceiver"):
+                await assert_unacknowledged(unprivileged_store, operation)
+            await assert_acknowledged(unprivileged_store)
+            with pause_process(standby, "walreceiver"):
+                assert (await unprivileged_store.read_state()).membership.shards
+
+
+async def test_role_without_pg_monitor_needs_an_attached_standby(postgres, store):
+    share_schema(postgres)
+    with postgres.run_standby("reports") as (url, _):
+        postgres.change_setting("synchronous_standby_names", "*")
+        async with connect_without_pg_monitor(postgres, url) as unprivileged_store:
+            await assert_acknowledged(unprivileged_store)
+            unprivileged_store._pool._settings["plas.read_replicas"] = "reports"
+            unprivileged_store._pool._discard_idle_connections(0)
+            await assert_unacknowledged(unprivileged_store, "heartbeat")
+
+
+async def test_role_that_cannot_see_the_standbys_is_rejected(postgres, store):
+    share_schema(postgres)
     postgres.change_setting("synchronous_standby_names", "standby")
     assert "GRANT pg_monitor" in await read_rejection(f"{postgres.url}?role=pg_signal_backend")

@@ -5,6 +5,14 @@ CREATE FUNCTION is_read_replica(client_name text) RETURNS boolean STABLE
     RETURN lower(client_name) = ANY ('{pg_basebackup,pg_receivewal}' || regexp_split_to_array(
         lower(current_setting('plas.read_replicas', true)), ' *, *'));
 
+-- Lists the attached clients that can be promoted. These columns are visible without privileges.
+-- Only logical replication has a `datid`.
+CREATE FUNCTION list_attached_standbys() RETURNS SETOF text LANGUAGE sql AS $$
+    SELECT application_name
+    FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid)
+    WHERE datid IS NULL AND NOT is_read_replica(application_name)
+$$;
+
 -- Returns the reason why the server could lose an acknowledged commit, or null.
 CREATE FUNCTION find_durability_risk() RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
@@ -26,21 +34,20 @@ BEGIN
     IF NOT is_asynchronous THEN
         IF current_setting('plas.is_external', true) = 'off'
             OR pg_has_role('pg_read_all_stats', 'USAGE')
+            OR current_setting('plas.host_count')::integer > 1
         THEN
             RETURN NULL;
         END IF;
         RETURN format(
             'role %1$I cannot see which commits the standbys have flushed; run GRANT pg_monitor '
-            'TO %1$I', current_user);
+            'TO %1$I, or list them in the URL', current_user);
     END IF;
-    -- These columns are visible without privileges. Only logical replication has a `datid`.
     RETURN (
         SELECT format(
             'standby %L is attached, but synchronous_standby_names is empty, so a failover can '
             'lose acknowledged commits; set it, or list a standby that is never promoted in '
-            'plas.read_replicas', application_name)
-        FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid)
-        WHERE datid IS NULL AND NOT is_read_replica(application_name) LIMIT 1);
+            'plas.read_replicas', name)
+        FROM list_attached_standbys() AS name LIMIT 1);
 END $$;
 
 -- Returns how many replication clients `setting` requires, and their names in lower case.
@@ -88,22 +95,36 @@ END $$;
 
 -- Follows the COMMIT of every write that a client acts on. That COMMIT alone proves nothing on an
 -- external server: it waits only once the checkpointer has applied `synchronous_standby_names`,
--- which a running checkpoint can delay, and any replication client can end the wait.
+-- which a running checkpoint can delay, and any replication client can end the wait. A role
+-- without pg_monitor sees no positions, so its client asks the URL's other hosts for theirs.
 CREATE FUNCTION confirm_replication(lsn pg_lsn DEFAULT pg_current_wal_flush_lsn()) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
     standby_names text := current_setting('synchronous_standby_names');
+    host_count integer := current_setting('plas.host_count');
+    standby_count integer;
 BEGIN
     IF standby_names = '' OR current_setting('plas.is_external', true) = 'off' THEN
         RETURN;
     END IF;
-    FOR attempt IN 1 .. 100 LOOP  -- The delays add up to 5 s.
-        IF is_replicated(lsn) THEN
+    IF host_count = 1 OR pg_has_role('pg_read_all_stats', 'USAGE') THEN
+        FOR attempt IN 1 .. 100 LOOP  -- The delays add up to 5 s.
+            IF is_replicated(lsn) THEN
+                RETURN;
+            END IF;
+            EXIT WHEN NOT is_replicated('0/0');  -- Too few standbys are attached.
+            PERFORM pg_sleep(attempt * 0.001);
+        END LOOP;
+    ELSE
+        standby_count := least((parse_standby_names(standby_names)).required_count, host_count - 1);
+        PERFORM pg_stat_clear_snapshot();
+        -- A host that does not follow this server can report a position of another timeline.
+        IF (SELECT count(*) FROM list_attached_standbys()) >= standby_count THEN
+            PERFORM set_config(
+                'plas.awaited_flush', ARRAY[lsn - '0/0', standby_count]::text, false);
             RETURN;
         END IF;
-        EXIT WHEN NOT is_replicated('0/0');  -- Too few standbys are attached.
-        PERFORM pg_sleep(attempt * 0.001);
-    END LOOP;
+    END IF;
     RAISE object_not_in_prerequisite_state USING MESSAGE = format(
         'the standbys that synchronous_standby_names = %L requires have not flushed the commit; '
         'a WAL archiver or a read replica cannot replace one', standby_names);

@@ -14,6 +14,7 @@ from asyncpg.connect_utils import SessionAttribute
 
 from plas.runtime.config import ConfigError
 from plas.store.interface import SCHEMA_VERSION, StorePermanentError, StoreUnavailableError
+from plas.store.postgres.standby_positions import StandbyPositions
 
 POLL_INTERVAL_S = 0.1
 RESPONSE_TIMEOUT_S = 2.0
@@ -66,10 +67,16 @@ _SESSION_SETTINGS = {
     # An index-only scan returns the key of an index entry even if its row is lost.
     "enable_indexonlyscan": "off",
 }
-_TIMELINE_QUERY = """
-SELECT CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END
+_POSITION_QUERY = """
+SELECT CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END,
+    CASE WHEN pg_is_in_recovery() THEN pg_last_wal_receive_lsn() END
 """
 _CONFIGURED_AT_QUERY = "SELECT pg_conf_load_time()"
+# `confirm_replication` sets `plas.awaited_flush` if the role cannot see the standbys' positions.
+_CONFIRMATION_QUERY = """
+SELECT pg_conf_load_time(), nullif(current_setting('plas.awaited_flush', true), '')::bigint[],
+    set_config('plas.awaited_flush', '', false)
+"""
 
 logger = logging.getLogger(__name__)
 
@@ -127,6 +134,7 @@ class PrimaryPool:
         """Each with the time of its last use, oldest first."""
         self._warnings: dict[object, str] = {}
         self._configured_at: dict[asyncpg.Connection, datetime] = {}
+        self._standby_positions = StandbyPositions()
         self._monitors: list[asyncio.Task[None]] = []
 
     @asynccontextmanager
@@ -148,7 +156,7 @@ class PrimaryPool:
                 if connection in self._warnings:
                     raise StoreUnavailableError(f"PostgreSQL warned: {self._warnings[connection]}")
                 if self._checks_reloads:
-                    await self._check_reload(connection)
+                    await self._confirm_operation(connection)
         except BaseException as error:
             # asyncpg can raise anything on a connection that a change of primary has terminated.
             failures = CONNECTION_ERRORS if connection in self._connections else Exception
@@ -194,14 +202,19 @@ class PrimaryPool:
         self._set_primary(None)
         await asyncio.sleep(0)  # The transports close their sockets in the next iteration.
 
-    async def _check_reload(self, connection: asyncpg.Connection) -> None:
+    async def _confirm_operation(self, connection: asyncpg.Connection) -> None:
         """A reload can release a commit that waits for a standby, without any warning.
 
         A session applies the reload only at its next statement, so no procedure can check it.
         """
-        if await connection.fetchval(_CONFIGURED_AT_QUERY) != self._configured_at.get(connection):
+        [(configured_at, awaited_flush, _)] = await connection.fetch(_CONFIRMATION_QUERY)
+        if configured_at != self._configured_at.get(connection):
             self._discard_idle_connections(0)  # Each of them would fail one further operation.
             raise StoreUnavailableError("PostgreSQL reloaded its configuration")
+        if awaited_flush:
+            await self._standby_positions.wait_for_flush(*awaited_flush)
+            if connection not in self._connections:  # The positions can be of another timeline.
+                raise StoreUnavailableError("the PostgreSQL primary changed")
 
     def _discard_idle_connections(self, min_idle_s: float) -> None:
         connections = self._idle_connections
@@ -271,6 +284,7 @@ class PrimaryPool:
             except (*CONNECTION_ERRORS, ValueError) as error:
                 self._errors[index] = error
                 self._record_timeline(index, None)
+                self._standby_positions.record_flush(index, None)
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _poll_host(self, index: int) -> None:
@@ -278,9 +292,12 @@ class PrimaryPool:
         self._errors.pop(index, None)
         try:
             while not self._is_closing:
-                timeline = await connection.fetchval(_TIMELINE_QUERY, timeout=RESPONSE_TIMEOUT_S)
+                [(timeline, flush_lsn)] = await connection.fetch(
+                    _POSITION_QUERY, timeout=RESPONSE_TIMEOUT_S
+                )
                 self._record_timeline(index, timeline)
-                await asyncio.sleep(POLL_INTERVAL_S)
+                self._standby_positions.record_flush(index, flush_lsn)
+                await self._standby_positions.wait_for_next_poll(index, POLL_INTERVAL_S)
         finally:
             connection.terminate()
 
