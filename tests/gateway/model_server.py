@@ -60,7 +60,9 @@ class _Handler(BaseHTTPRequestHandler):
                 step.wait(3 * TIMEOUT_S)
             else:
                 finish_reason = "tool_calls" if "tool_calls" in step else finish_reason
-                self._send_chunk(choices=[{"index": 0, "delta": step}])
+                delta = dict(step)
+                choice = {"index": 0, "logprobs": delta.pop("logprobs", None), "delta": delta}
+                self._send_chunk(choices=[choice])
         self._send_chunk(choices=[{"index": 0, "delta": {}, "finish_reason": finish_reason}])
         usage = {"prompt_tokens": prompt_tokens, "completion_tokens": min(len(script), max_tokens)}
         self._send_chunk(choices=[], usage=usage)

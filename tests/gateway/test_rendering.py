@@ -11,9 +11,9 @@ from hypothesis import strategies as st
 from plas.gateway.compatible.chat import ChatRenderer
 from plas.gateway.compatible.custom_tools import InputReader
 from plas.gateway.compatible.messages import MessageRenderer
+from plas.gateway.compatible.responses_bodies import RequestEcho
 from plas.gateway.compatible.responses_chain import ResponseId
 from plas.gateway.compatible.responses_rendering import ResponseRenderer
-from plas.gateway.compatible.responses_request import ResponsesRequest
 from plas.gateway.http.exchange import HttpError
 from plas.protocol.calls import TextDelta
 from plas.protocol.chat import FunctionCall, ToolCall
@@ -79,7 +79,7 @@ def test_custom_input_is_read_from_growing_arguments(text, ensure_ascii):
 
 
 def create_response_renderer():
-    return ResponseRenderer(ResponsesRequest(), {}, ResponseId())
+    return ResponseRenderer("m", RequestEcho(), ResponseId())
 
 
 def render_tool_stream(renderer, fragments, is_replay=False):

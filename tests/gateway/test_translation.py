@@ -272,7 +272,7 @@ def test_rejection_by_the_server_is_a_client_error(server, openai_client):
     ("api", "fields", "name"),
     [
         ("chat/completions", {"n": 2}, "$.n"),
-        ("chat/completions", {"logprobs": True}, "logprobs"),
+        ("messages", {"logprobs": True}, "logprobs"),
         ("chat/completions", {"prompt_logprobs": 0}, "prompt_logprobs"),
         ("chat/completions", {"functions": [FUNCTION]}, "functions"),
         ("chat/completions", {"modalities": ["audio"]}, "modalities"),
@@ -281,7 +281,7 @@ def test_rejection_by_the_server_is_a_client_error(server, openai_client):
         ("responses", {"tools": [{"type": "web_search"}]}, "tools[0]"),
         ("responses", {"tools": [{"type": "function", "name": "a"}, {"type": "mcp"}]}, "tools[1]"),
         ("responses", {"background": True}, "background"),
-        ("responses", {"include": ["message.output_text.logprobs"]}, "include"),
+        ("responses", {"return_token_ids": True}, "return_token_ids"),
         ("responses", {"input": [{"type": "reasoning", "encrypted_content": "x"}]}, "encrypted"),
         ("messages", {"tools": [{"type": "web_search_20250305", "name": "web"}]}, "tools[0]"),
         ("responses", {"context_management": [{"type": "compaction"}]}, "context_management"),

@@ -23,7 +23,6 @@ CODEX_TOOLS = [build_function("run"), {"type": "web_search", "external_web_acces
         ("responses", {"tools": CODEX_TOOLS}, "gateway.omit_web_search"),
         ("responses", {"prompt_cache_options": {"prewarm": True}}, "prewarm"),
         ("responses", {"tools": [{"type": "function", "function": {"name": "a"}}]}, "tools[0]"),
-        ("chat/completions", {"return_prompt_token_ids": True}, "return_prompt_token_ids"),
         ("chat/completions", {"return_meta_info": True}, "return_meta_info"),
         ("messages", {"messages": [USER | {"clear_at": "never"}]}, "clear_at"),
         ("messages", {"messages": [SYSTEM | {"output_config": {"format": {"a": 1}}}]}, "effort"),

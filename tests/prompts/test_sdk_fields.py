@@ -57,6 +57,7 @@ OTHER_FIELDS = {
     "model": "selects the servers",
     "store": "selects whether the prompt is kept",
     "prompt_cache_key": "scopes the call ID",
+    "top_logprobs": "applies in Responses only if `include` asks for log probabilities",
     "truncation": "changes only an oversized prompt",
     "input<message>.phase": "reaches only SGLang",
     "input<tool_search_output>.*.defer_loading": "the search has loaded the tool",

@@ -77,6 +77,7 @@ class CallInput(msgspec.Struct, gc=False):
     """Further fields of the server's request. They override `parameters`."""
     thinking_budget_tokens: int | None = None
     truncates_prompt: bool = False
+    returns_token_data: bool = False
     can_lower_max_tokens: bool = False
     """The API requires `max_tokens`, so agents send a large one whatever the model's context."""
     decoded_messages: list[ChatMessage] = []
@@ -90,6 +91,11 @@ class CallInput(msgspec.Struct, gc=False):
     """`build_submit` sets this to the last assistant message."""
     compressed_span: tuple[bytes, bytes] | None = None
     """A text and its zstd frame, which `build_submit` reuses if the text is the call's content."""
+
+    def request_token_data(self, **options: int | None) -> None:
+        """Forward each of `options` that is enabled. A disabled one is no part of the hashes."""
+        if enabled := {name: value for name, value in options.items() if value}:
+            self.extensions, self.returns_token_data = (self.extensions or {}) | enabled, True
 
     def offers_tools(self) -> bool:
         return self.tools_message not in (None, NO_TOOLS_MESSAGE)
@@ -195,6 +201,7 @@ class PromptEncoder:
         )
         sampling.thinking_budget_tokens = call.thinking_budget_tokens
         sampling.truncates_prompt = call.truncates_prompt
+        sampling.returns_token_data = call.returns_token_data
         if parameters.max_tokens and not (call.can_lower_max_tokens or call.truncates_prompt):
             sampling.has_exact_max_tokens = True
         sampling.has_default_max_tokens = not parameters.max_tokens

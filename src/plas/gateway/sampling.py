@@ -12,6 +12,8 @@ from plas.protocol.engines import Sampling
 MAX_TOKEN_COUNT = 1 << 24
 
 TokenCount = Annotated[int, msgspec.Meta(ge=1, le=MAX_TOKEN_COUNT)]
+TopLogprobCount = Annotated[int, msgspec.Meta(ge=-1, le=MAX_TOKEN_COUNT)]
+"""In vLLM, -1 stands for the whole vocabulary."""
 JsonObject = dict[str, Any]
 
 

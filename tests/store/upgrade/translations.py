@@ -55,6 +55,9 @@ OUTPUT = build_tool_turn(THINKING, REFERENCE)[0]
 CASES = {
     "chat": [(CHAT, {"messages": TURNS, "tools": [CHAT_TOOL], "min_tokens": 1, "top_p": 0.5})],
     "logprobs": [(CHAT, {"messages": TURNS, "tools": [CHAT_TOOL], "logprobs": True})],
+    "prompt_token_ids": [(CHAT, {"messages": TURNS, "return_prompt_token_ids": True})],
+    "no_logprobs": [(CHAT, {"messages": TURNS, "logprobs": False, "top_logprobs": 0})],
+    "included_logprobs": [build_responses(include=["message.output_text.logprobs"])],
     "messages": [build_messages(tools=[TOOL], tool_choice={"type": "auto"}, stop_sequences=["Z"])],
     "is_error": [build_messages(USER, *build_tool_turn(), LAST)],
     "thinking": [build_messages(USER, *build_tool_turn(THINKING, text="r" * 2000) * 8, LAST)],

@@ -9,7 +9,7 @@ import torch
 from vllm.logger import init_logger
 from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.kv_cache_interface import FullAttentionSpec
-from vllm.v1.outputs import AsyncModelRunnerOutput, ModelRunnerOutput
+from vllm.v1.outputs import AsyncModelRunnerOutput, LogprobsLists, ModelRunnerOutput
 from vllm.v1.worker.worker_base import CompilationTimes, WorkerBase
 
 from plas.bench.simulated_vllm.settings import WorkerSettings
@@ -30,6 +30,7 @@ logger = init_logger(f"vllm.{__name__}")
 class _Sequence(msgspec.Struct):
     prompt_tokens: int
     reply_ids: list[int]
+    logprob_count: int | None
 
     def sample_token(self, output_index: int) -> int:
         if not self.reply_ids:
@@ -107,6 +108,7 @@ class SleepingWorker(WorkerBase):
             output.req_ids.append(request_id)
             token_ids = [sequence.sample_token(output_tokens)] if yields_token else []
             output.sampled_token_ids.append(token_ids)
+        output.logprobs = self._build_logprobs(output)
         step_s = DEFAULT_COST_MODEL.step_overhead_s + work_ps / PS_PER_S
         started_at = self._find_step_start(bool(scheduler_output.scheduled_cached_reqs.req_ids))
         time_scale = self._settings.time_scale
@@ -117,6 +119,18 @@ class SleepingWorker(WorkerBase):
     def sample_tokens(self, grammar_output: Any) -> _PendingStep:
         return self._step
 
+    def _build_logprobs(self, output: ModelRunnerOutput) -> LogprobsLists | None:
+        """Each value depends only on the sampled token, which the next IDs follow in rank."""
+        counts = [self._sequences[request_id].logprob_count for request_id in output.req_ids]
+        if counts.count(None) == len(counts):
+            return None
+        sampled_ids = torch.tensor([ids or [0] for ids in output.sampled_token_ids])
+        ranks = torch.tensor([0, *range(max(count or 0 for count in counts))])
+        token_ids = torch.where(ranks > 0, (sampled_ids + ranks) % WORD_COUNT, sampled_ids)
+        logprobs = -(ranks + 1 + sampled_ids / WORD_COUNT)
+        sampled_ranks = torch.ones(len(counts), dtype=torch.int32)
+        return LogprobsLists(token_ids.numpy(), logprobs.numpy(), sampled_ranks.numpy())
+
     def _list_scheduled(self, scheduler_output: SchedulerOutput) -> list[tuple[str, int, int]]:
         """Return the ID, computed tokens and output tokens of each request in the step."""
         known = scheduler_output.scheduled_cached_reqs
@@ -126,7 +140,9 @@ class SleepingWorker(WorkerBase):
         for request in scheduler_output.scheduled_new_reqs:
             prompt_ids = request.prompt_token_ids
             reply_ids = find_scripted_reply(prompt_ids)
-            self._sequences[request.req_id] = _Sequence(len(prompt_ids), reply_ids)
+            self._sequences[request.req_id] = _Sequence(
+                len(prompt_ids), reply_ids, request.sampling_params.logprobs
+            )
             output_tokens = len(request.prefill_token_ids or prompt_ids) - len(prompt_ids)
             rows.append((request.req_id, request.num_computed_tokens, output_tokens))
         return rows

@@ -212,6 +212,7 @@ class Attempt:
             details=output.encode_details(is_continuation),
             was_rejected=self.was_rejected,
             variant=self.dispatch.variant,
+            token_data=output.encode_token_data() if outcome == "completed" else b"",
         )
 
     def _bound_service_us(self, prompt_tokens: int) -> int:

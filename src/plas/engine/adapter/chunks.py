@@ -8,6 +8,8 @@ from plas.protocol.chat import FunctionCall, ToolCall, get_token_count, is_json
 
 TokenCount = Annotated[int, msgspec.Meta(ge=0, le=1 << 26)]
 
+_NULL = msgspec.Raw(b"null")
+
 
 class FunctionDelta(msgspec.Struct, gc=False):
     name: str | None = None
@@ -40,6 +42,11 @@ class Choice(msgspec.Struct, gc=False):
     matched_stop: Any = None
     message: Delta | None = None
     """An unstreamed response has this instead of `delta`."""
+    # Only `TokenCollector` decodes these. The last two are those of SGLang.
+    logprobs: msgspec.Raw = _NULL
+    token_ids: msgspec.Raw = _NULL
+    response_token_ids: msgspec.Raw = _NULL
+    prompt_token_ids: msgspec.Raw = _NULL
 
 
 class Usage(msgspec.Struct, gc=False):
@@ -68,6 +75,8 @@ class Chunk(msgspec.Struct, gc=False):
     timings: Timings | None = None
     error: Any = None
     model: Any = None
+    prompt_token_ids: msgspec.Raw = _NULL
+    sglext: msgspec.Raw = _NULL
 
     def remove_message_prefix(self, prefix: str) -> None:
         for choice in self.choices or ():

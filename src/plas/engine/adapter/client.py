@@ -89,6 +89,11 @@ class ServerError(Exception):
         return "elapsed" if self.status == 500 else "unknown"
 
 
+class ResponseTooLargeError(ServerError):
+    def __init__(self) -> None:
+        super().__init__(f"a response or event exceeds {MAX_BUFFER_BYTES} bytes")
+
+
 class _StreamEndedError(Exception):
     """The stream is complete, whether or not the server ends its response."""
 
@@ -102,7 +107,7 @@ class _Buffer:
     def append(self, _status: int, data: bytes) -> None:
         self.data += data
         if len(self.data) > MAX_BUFFER_BYTES:
-            raise ServerError(f"a response or event exceeds {MAX_BUFFER_BYTES} bytes")
+            raise ResponseTooLargeError
 
 
 class _ResponseParser(_Buffer):

@@ -11,7 +11,12 @@ from typing import Any
 import msgspec
 
 from plas.engine.adapter.chunks import Chunk
-from plas.engine.adapter.client import ServerClient, ServerError
+from plas.engine.adapter.client import (
+    MAX_BUFFER_BYTES,
+    ResponseTooLargeError,
+    ServerClient,
+    ServerError,
+)
 from plas.engine.adapter.conversation import InvalidPromptError, assemble_conversation
 from plas.engine.adapter.discovery import probe_cache_salt
 from plas.engine.adapter.engine import ServerEngine
@@ -43,6 +48,10 @@ BUSY_RETRY_INTERVAL_S = 0.5
 MAX_BUSY_RETRY_COUNT = 2
 SALT_TEST_RETRY_INTERVAL_S = 5.0
 BUDGET_OPTION = "thinking_token_budget"
+TOKEN_DATA_OVERFLOW_CAUSE = (
+    f"the log probabilities and token IDs exceed {MAX_BUFFER_BYTES} bytes; lower `top_logprobs` or "
+    "the limit of output tokens"
+)
 
 logger = logging.getLogger(__name__)
 _decode_prompt_parts = msgspec.msgpack.Decoder(list[PromptPart]).decode
@@ -237,7 +246,12 @@ class Enrolment:
                 self.engine.fail_request(attempt_id, extent, self._host.clock.get_time())
                 if dispatch.variant and error.status in (400, 404):
                     await self._breaker.refresh_model_list()
-                if not self._reject_unlisted_variant(dispatch):
+                if (
+                    isinstance(error, ResponseTooLargeError)
+                    and dispatch.sampling.returns_token_data
+                ):
+                    self._end_attempt(attempt_id, "failed", TOKEN_DATA_OVERFLOW_CAUSE, 400)
+                elif not self._reject_unlisted_variant(dispatch):
                     await self._handle_error(attempt_id, error)
         else:
             await self._complete_request(dispatch, request)
@@ -276,6 +290,8 @@ class Enrolment:
                 chunk.remove_message_prefix(prefill)
             # A cancelled request stays open until its task runs again.
             is_current = self._tasks.get(attempt_id) is task
+            if is_current and sampling.returns_token_data:
+                self._collect_tokens(attempt_id, chunk)
             if is_current and engine.accept_chunk(attempt_id, chunk, get_time()):
                 self._host.update_engine(engine, engine.advance)
 
@@ -288,6 +304,13 @@ class Enrolment:
             # An unstreamed response is delivered in this task, which can have cancelled itself.
             if self._tasks.get(attempt_id) is not task:
                 raise asyncio.CancelledError
+
+    def _collect_tokens(self, attempt_id: int, chunk: Chunk) -> None:
+        tokens = self.engine.requests.by_attempt[attempt_id].attempt.output.tokens
+        assert tokens is not None
+        tokens.add_chunk(chunk)
+        if tokens.size_bytes > MAX_BUFFER_BYTES:
+            raise ResponseTooLargeError
 
     async def _relax_request(
         self, dispatch: Dispatch, request: Request, error: ServerError

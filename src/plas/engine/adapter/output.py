@@ -1,9 +1,12 @@
 """The output of an attempt, and the part of it that has been streamed."""
 
+from collections.abc import Iterator
+
 import msgspec
 from xxhash import xxh3_64_hexdigest
 
 from plas.engine.adapter.chunks import Completion
+from plas.engine.adapter.token_collector import TokenCollector
 from plas.protocol.chat import AnswerDetails, ToolCall, is_json
 from plas.protocol.engines import (
     REASONING_CHANNEL,
@@ -12,6 +15,7 @@ from plas.protocol.engines import (
     Dispatch,
     OutputDelta,
 )
+from plas.protocol.token_data import encode_token_data
 from plas.protocol.tool_call_ids import shorten_server_id
 
 
@@ -25,11 +29,13 @@ class Output:
     def __init__(self, dispatch: Dispatch) -> None:
         self.completion = Completion()
         """The output of the current request."""
+        self.tokens = TokenCollector() if dispatch.sampling.returns_token_data else None
         self._dispatch = dispatch
         self._streamed_lengths: dict[int, int] = {}
 
     def discard_completion(self) -> None:
         self.completion = Completion()
+        self.tokens = self.tokens and TokenCollector()
         self.rewind_deltas()
 
     def encode_tool_calls(self) -> bytes:
@@ -53,6 +59,9 @@ class Output:
         )
         return msgspec.json.encode(details)
 
+    def encode_token_data(self) -> bytes:
+        return encode_token_data(self.tokens.data) if self.tokens else b""
+
     def rewind_deltas(self) -> None:
         self._streamed_lengths.clear()
 
@@ -64,7 +73,7 @@ class Output:
             self._take_delta(TEXT_CHANNEL, completion.text),
             self._take_delta(REFUSAL_CHANNEL, completion.refusal),
         ]
-        deltas = [delta for delta in deltas if delta.text]
+        deltas = [*self._take_token_deltas(), *(delta for delta in deltas if delta.text)]
         for index, tool_call in enumerate(self._list_tool_calls()):
             if not (tool_call.function.name and tool_call.function.arguments):
                 break  # The name can be incomplete until the arguments start.
@@ -74,6 +83,13 @@ class Output:
             if delta.text:
                 deltas.append(delta)
         return deltas
+
+    def _take_token_deltas(self) -> Iterator[OutputDelta]:
+        """These precede their text, so that the gateway can send both in one event."""
+        for channel, values in self.tokens.data.get_channels().items() if self.tokens else ():
+            if (offset := self._streamed_lengths.get(channel, 0)) < len(values):
+                self._streamed_lengths[channel] = len(values)
+                yield OutputDelta(channel, offset, msgspec.json.encode(values[offset:]).decode())
 
     def _take_delta(self, channel: int, text: str) -> OutputDelta:
         offset = self._streamed_lengths.get(channel, 0)

@@ -63,6 +63,8 @@ def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) 
         body["priority"] = info.priority_sign * request.rank
     if request.is_streamed:
         _request_running_usage(body, info)
+        if info.kind == "sglang" and body.pop("return_token_ids", None):  # It rejects that here.
+            body |= {"return_input_ids_in_sglext": True, "return_output_ids_in_sglext": True}
     if info.kind == "vllm" and request.session_id:
         body["session_id"] = request.session_id
     if tenant_salt is not None:

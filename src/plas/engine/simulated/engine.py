@@ -226,6 +226,9 @@ class SimulatedEngine:
                 f"cache_tokens={self.spec.cache_tokens}"
             )
             self._finish(sequence, "failed", cause, now)
+        elif dispatch.sampling.returns_token_data:
+            cause = "a simulated engine has neither `logprobs` nor token IDs; use a real server"
+            self._finish(sequence, "failed", cause, now, error_status=400)
         elif sequence.output_tokens >= sequence.hidden_output_tokens:
             self._complete(sequence, now)
         else:
@@ -302,12 +305,14 @@ class SimulatedEngine:
         outcome: Literal["completed", "aborted", "failed"],
         finish_reason: str,
         now: float,
+        error_status: int | None = None,
     ) -> None:
         if sequence.decode_event:
             self._batch.settle(sequence)
         elif sequence.node is None:
             sequence.queue_s += now - sequence.queued_at
         report = sequence.build_finished(self._rng, now, outcome, finish_reason)
+        report.error_status = error_status
         if outcome == "completed" and sequence.node is not None:
             segment = report.output_segment
             sequence.node = self.scheduler.cache.append_output(

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Annotated, Any, Generic, Literal, TypeVar
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from plas.gateway.compatible.errors import encode_openai_error
 from plas.gateway.compatible.extensions import BodyDecoder
@@ -16,7 +17,7 @@ from plas.gateway.compatible.history import (
 )
 from plas.gateway.compatible.models import DEFAULT_MODEL, ModelName
 from plas.gateway.compatible.programs import find_last_output
-from plas.gateway.compatible.rendering import Renderer
+from plas.gateway.compatible.rendering import EncodedObject, Renderer
 from plas.gateway.compatible.requests import (
     Api,
     CompletionRequest,
@@ -33,10 +34,19 @@ from plas.gateway.sampling import (
     JsonObject,
     NamedToolChoice,
     Parameters,
+    TopLogprobCount,
 )
 from plas.protocol.calls import Admitted, Call
 from plas.protocol.chat import AnswerDetails, ToolCall, decode_details, split_refusal
-from plas.protocol.engines import REASONING_CHANNEL, REFUSAL_CHANNEL, TEXT_CHANNEL
+from plas.protocol.engines import (
+    LOGPROBS_CHANNEL,
+    PROMPT_TOKEN_IDS_CHANNEL,
+    REASONING_CHANNEL,
+    REFUSAL_CHANNEL,
+    TEXT_CHANNEL,
+    TOKEN_IDS_CHANNEL,
+)
+from plas.protocol.token_data import decode_token_data
 
 MessageT = TypeVar("MessageT")
 ToolsT = TypeVar("ToolsT")
@@ -49,7 +59,7 @@ TokenLimit = Annotated[int, msgspec.Meta(ge=NO_TOKEN_LIMIT, le=MAX_TOKEN_COUNT)]
 
 
 class _ToolType(msgspec.Struct, gc=False):
-    type: str | msgspec.UnsetType = msgspec.UNSET
+    type: str | UnsetType = UNSET
 
 
 class StreamOptions(msgspec.Struct, gc=False):
@@ -90,6 +100,11 @@ class ChatRequest(Parameters, Generic[MessageT, ToolsT], kw_only=True):
     n: Annotated[int, msgspec.Meta(ge=1, le=1)] | None = None
     modalities: list[Literal["text"]] | None = None
     user: str | None = None
+    logprobs: bool | None = None
+    top_logprobs: TopLogprobCount | None = None
+    return_token_ids: bool | None = None
+    return_prompt_token_ids: bool | None = None
+    """This option of SGLang equals `return_token_ids` here."""
     # These fields do not affect the output, and are ignored.
     metadata: Any = None
     store: Any = None
@@ -119,11 +134,20 @@ class AssistantMessage(msgspec.Struct, gc=False, omit_defaults=True):
     refusal: str | None = None
 
 
+class Logprobs(msgspec.Struct, gc=False):
+    content: list[EncodedObject]
+    refusal: None = None
+
+
 class Choice(msgspec.Struct, gc=False):
     message: AssistantMessage
     finish_reason: str | None
     index: int = 0
-    logprobs: None = None
+    logprobs: Logprobs | None = None
+    token_ids: list[int] | UnsetType = UNSET
+    response_token_ids: list[int] | UnsetType = UNSET
+    prompt_token_ids: list[int] | UnsetType = UNSET
+    """SGLang has the last two fields, and vLLM has `token_ids` and that of the completion."""
 
 
 class ChatCompletion(msgspec.Struct, gc=False):
@@ -134,6 +158,7 @@ class ChatCompletion(msgspec.Struct, gc=False):
     usage: ChatUsage
     timing: Timing
     object: Literal["chat.completion"] = "chat.completion"
+    prompt_token_ids: list[int] | UnsetType = UNSET
 
 
 _TEXT_CHUNK = b'%b[{"index":0,"delta":{"content":%b},"finish_reason":null}]}\n\n'
@@ -165,16 +190,20 @@ class ChatRenderer(Renderer):
         message = AssistantMessage(
             "assistant", content, tool_calls, reasoning, reasoning, refusal or None
         )
-        return _encode(
-            ChatCompletion(
-                f"chatcmpl-{call.call_id}",
-                call.created_unix_s,
-                call.model or self._model,
-                [Choice(message, call.finish_reason)],
-                _build_usage(call, details),
-                build_timing(call.timing),
-            )
+        completion = ChatCompletion(
+            f"chatcmpl-{call.call_id}",
+            call.created_unix_s,
+            call.model or self._model,
+            [choice := Choice(message, call.finish_reason)],
+            _build_usage(call, details),
+            build_timing(call.timing),
         )
+        if call.token_data:
+            tokens = decode_token_data(call.token_data)
+            choice.logprobs = Logprobs(tokens.logprobs) if tokens.logprobs else None
+            choice.token_ids = choice.response_token_ids = tokens.token_ids or UNSET
+            choice.prompt_token_ids = completion.prompt_token_ids = tokens.prompt_token_ids or UNSET
+        return _encode(completion)
 
     def render_stream_start(self, call: Admitted | Call) -> bytes:
         model = _encode(call.model or self._model)
@@ -182,7 +211,8 @@ class ChatRenderer(Renderer):
             b'data: {"id":%b,"object":"chat.completion.chunk","created":%d,"model":%b,"choices":'
             % (_encode(f"chatcmpl-{call.call_id}"), call.created_unix_s, model)
         )
-        return self._render_chunk(b'{"role":"assistant","content":""}')
+        # The OpenAI SDK counts the log probabilities of a first chunk twice.
+        return self._render_chunk(b'{"role":"assistant","content":""}', has_output_tokens=False)
 
     def render_keep_alive(self) -> bytes:
         return b": keep-alive\n\n"
@@ -198,7 +228,9 @@ class ChatRenderer(Renderer):
     def _render_delta(self, channel: int, text: str) -> bytes:
         value = _encode(text)
         if channel == TEXT_CHANNEL:
-            return _TEXT_CHUNK % (self._chunk_start, value)
+            if self._tokens is None:
+                return _TEXT_CHUNK % (self._chunk_start, value)
+            return self._render_chunk(b'{"content":%b}' % value)
         if channel == REASONING_CHANNEL:
             return self._render_chunk(b'{"reasoning_content":%b,"reasoning":%b}' % (value, value))
         if channel == REFUSAL_CHANNEL:
@@ -222,10 +254,22 @@ class ChatRenderer(Renderer):
         return events + b"data: [DONE]\n\n"
 
     def _render_chunk(
-        self, delta: bytes, finish_reason: bytes = b"null", extra_fields: bytes = b""
+        self,
+        delta: bytes,
+        finish_reason: bytes = b"null",
+        extra_fields: bytes = b"",
+        has_output_tokens: bool = True,
     ) -> bytes:
-        values = (self._chunk_start, delta, finish_reason, extra_fields)
-        return b'%b[{"index":0,"delta":%b,"finish_reason":%b}]%b}\n\n' % values
+        choice_fields = b""
+        if (tokens := self._tokens) is not None:
+            if prompt_ids := tokens.take_values(PROMPT_TOKEN_IDS_CHANNEL):
+                extra_fields += b',"prompt_token_ids":%b' % _encode(prompt_ids)
+            if has_output_tokens and (logprobs := tokens.take_values(LOGPROBS_CHANNEL)):
+                choice_fields += b',"logprobs":%b' % _encode(Logprobs(logprobs))
+            if has_output_tokens and (token_ids := tokens.take_values(TOKEN_IDS_CHANNEL)):
+                choice_fields += b',"token_ids":%b' % _encode(token_ids)
+        values = (self._chunk_start, delta, finish_reason, choice_fields, extra_fields)
+        return b'%b[{"index":0,"delta":%b,"finish_reason":%b%b}]%b}\n\n' % values
 
 
 def decode_chat_request(data: bytes) -> tuple[ChatRequest[msgspec.Raw, msgspec.Raw], CallInput]:
@@ -244,14 +288,18 @@ def decode_chat_request(data: bytes) -> tuple[ChatRequest[msgspec.Raw, msgspec.R
         body.messages, encode_tools(body.tools), body, separator=detect_separator(data)
     )
     call.extensions = extensions
+    returns_ids = body.return_token_ids or body.return_prompt_token_ids
+    if body.logprobs or body.top_logprobs or returns_ids:
+        call.request_token_data(
+            logprobs=body.logprobs, top_logprobs=body.top_logprobs, return_token_ids=returns_ids
+        )
     return body, call
 
 
 def _add_tool_types(body: _RawChatRequest) -> None:
     """Give each tool the `type` that llama.cpp requires. Complete tools keep their bytes."""
     if body.tools and any(
-        tool.type is msgspec.UNSET
-        for tool in decode_json(_tool_types_decoder, body.tools, "`tools`") or ()
+        tool.type is UNSET for tool in decode_json(_tool_types_decoder, body.tools, "`tools`") or ()
     ):
         tools = decode_json(_tool_fields_decoder, body.tools, "`tools`")
         body.tools = msgspec.Raw(_encode([{"type": "function", **tool} for tool in tools]))

@@ -18,14 +18,14 @@ from plas.gateway.owners import UNAVAILABLE_RETRY_AFTER_S
 from plas.gateway.pending import Operation
 from plas.protocol import calls
 from plas.protocol.calls import Admitted, Call
-from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, UNLISTED_VARIANT_CAUSE
+from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, LOGPROBS_CHANNEL, UNLISTED_VARIANT_CAUSE
 from plas.protocol.segments import find_context_overflow
 
 REDIRECT_AFTER_S = FETCH_TIMEOUT_S - 20
 REDIRECT_DELAY_S = 1.0
 """The shard must learn that a call has no waiter before the redirected request can join it."""
 
-_OUTAGE_CAUSES = (calls.PROMPT_LOST_CAUSE, calls.ABANDONED_CAUSE)
+_OUTAGE_CAUSES = (calls.PROMPT_LOST_CAUSE, calls.ABANDONED_CAUSE, calls.OUTPUT_LOST_CAUSE)
 _CLIENT_ERROR_STATUSES = (400, 413, 415, 422)
 """A server's other 4xx statuses, such as 401 and 404, are not caused by the client's request."""
 # The scheduler has already retried whatever a retry could fix.
@@ -157,6 +157,8 @@ class StreamedCompletion(Completion):
     def handle_progress(self, reply: Admitted | calls.TextDelta) -> None:
         if isinstance(reply, Admitted):
             super().handle_progress(reply)
+        elif reply.channel <= LOGPROBS_CHANNEL:
+            self._renderer.add_token_preview(reply)
         elif self._admitted is not None:
             if not self._has_sent_events:
                 self._start_stream(self._admitted)
@@ -188,6 +190,7 @@ class StreamedCompletion(Completion):
         self._set_timer(self._gateway.config.gateway.keep_alive_interval_s)
 
     def _deliver_result(self, call: Call) -> None:
+        self._renderer.add_token_result(call)
         if not self._has_sent_events:
             self._start_stream(call)
         self._exchange.end_stream(self._renderer.render_stream_end(call))

@@ -15,9 +15,9 @@ MAX_FIELD_COUNT = 256
 
 RESULT_FIELD_PREFIX = "return_"
 """Servers use this prefix for each option that adds a field to their response."""
-_INERT_RESULT_FIELDS = ("return_tokens_as_token_ids", "return_mm_kwargs")
-"""In vLLM, these affect only log probabilities and other routes."""
-_RESULT_REASON = "a result holds only text, reasoning and tool calls"
+_FORWARDED_RESULT_FIELDS = ("return_tokens_as_token_ids", "return_mm_kwargs")
+"""In vLLM, these affect only the spelling of tokens in `logprobs`, and other routes."""
+_RESULT_REASON = "the results of this route do not hold it"
 
 UNSUPPORTED_FIELDS = {
     name: reason
@@ -100,7 +100,7 @@ def build_vendor_tool_error(path: str, tool_type: str) -> HttpError:
 
 
 def _find_rejection_reason(name: str) -> str | None:
-    if name.startswith(RESULT_FIELD_PREFIX) and name not in _INERT_RESULT_FIELDS:
+    if name.startswith(RESULT_FIELD_PREFIX) and name not in _FORWARDED_RESULT_FIELDS:
         return _RESULT_REASON
     return UNSUPPORTED_FIELDS.get(name)
 

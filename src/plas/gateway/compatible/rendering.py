@@ -5,6 +5,7 @@ from typing import Annotated
 
 import msgspec
 
+from plas.gateway.compatible.token_stream import TokenStream
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.sampling import JsonObject
 from plas.gateway.tool_call_ids import tag_tool_call_id
@@ -12,6 +13,7 @@ from plas.protocol.calls import Admitted, Call, TextDelta
 from plas.protocol.chat import ToolCall, decode_tool_calls, is_json, split_refusal
 from plas.protocol.engines import REASONING_CHANNEL, REFUSAL_CHANNEL, TEXT_CHANNEL
 from plas.protocol.slots import SlotMapCache
+from plas.protocol.token_data import decode_token_data
 
 EncodedObject = Annotated[msgspec.Raw, msgspec.Meta(extra_json_schema={"type": "object"})]
 """Encoded, so that its depth inside a response cannot exceed the recursion limit."""
@@ -32,6 +34,7 @@ class Renderer(ABC):
     """If true, the IDs of tool calls carry `program_id`."""
     slot_maps: SlotMapCache | None = None
     """Its model table supplies the index that a response ID of an earlier release contains."""
+    _tokens: TokenStream | None = None
     _channel: int | None = None
     """The channel of the last delta."""
 
@@ -71,6 +74,19 @@ class Renderer(ABC):
 
     def translate_error(self, error: HttpError) -> HttpError:
         return error
+
+    def add_token_preview(self, delta: TextDelta) -> None:
+        """Keep the values of a token channel for the next event."""
+        self._tokens = self._tokens or TokenStream()
+        if not self._tokens.add_preview(delta):
+            raise build_divergence_error()
+
+    def add_token_result(self, call: Call) -> None:
+        """Call this before the remaining events of the stream of the completed `call`."""
+        if call.token_data or self._tokens:
+            self._tokens = self._tokens or TokenStream()
+            if not self._tokens.add_result(decode_token_data(call.token_data)):
+                raise build_divergence_error()
 
     def render_preview(self, delta: TextDelta) -> bytes:
         channel = delta.channel

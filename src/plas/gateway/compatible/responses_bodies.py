@@ -14,6 +14,7 @@ Status = Literal["in_progress", "completed", "incomplete"]
 class OutputText(msgspec.Struct, gc=False, tag="output_text"):
     text: str
     annotations: list[JsonObject] = []
+    logprobs: list[EncodedObject] | msgspec.UnsetType = msgspec.UNSET
 
 
 class Refusal(msgspec.Struct, gc=False, tag="refusal"):

@@ -1,6 +1,7 @@
 """Results and streams in the format of the OpenAI Responses API."""
 
 import time
+from typing import cast
 
 import msgspec
 
@@ -40,6 +41,7 @@ from plas.gateway.compatible.responses_chain import (
     build_previous_response_error,
 )
 from plas.gateway.compatible.responses_tools import TOOL_SEARCH
+from plas.gateway.compatible.token_stream import TokenStream
 from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import HttpError
 from plas.protocol.calls import Admitted, Call
@@ -50,7 +52,8 @@ from plas.protocol.chat import (
     is_json,
     split_refusal,
 )
-from plas.protocol.engines import REASONING_CHANNEL, REFUSAL_CHANNEL, TEXT_CHANNEL
+from plas.protocol.engines import LOGPROBS_CHANNEL, REASONING_CHANNEL, REFUSAL_CHANNEL, TEXT_CHANNEL
+from plas.protocol.token_data import decode_token_data
 
 MAX_ECHO_BYTES = 1 << 20
 
@@ -64,7 +67,7 @@ _DELTA_EVENT = (
     b'"item_id":%b,"output_index":%d,"delta":%b%b}\n\n'
 )
 _DELTA_FORMATS = {
-    MessageItem: (b"output_text", b',"content_index":0,"logprobs":[]'),
+    MessageItem: (b"output_text", b',"content_index":0'),
     ReasoningItem: (b"reasoning_text", b',"content_index":0'),
     FunctionCallItem: (b"function_call_arguments", b""),
     CustomToolCallItem: (b"custom_tool_call_input", b""),
@@ -101,6 +104,8 @@ class ResponseRenderer(Renderer):
         self._input_readers: dict[int, InputReader] = {}
         self._verbatim_channels: set[int] = set()
         """The custom tool calls whose input is their whole arguments."""
+        self._logprobs: list[msgspec.Raw] = []
+        """Those that the deltas of the last message have had."""
         self._item_offset = 0
         """Where the last item starts in the text of its channel."""
 
@@ -114,7 +119,8 @@ class ResponseRenderer(Renderer):
         if text or not (refusal or call.tool_calls):
             item_id = self._build_item_id(TEXT_CHANNEL)
             self._item_indexes[TEXT_CHANNEL] = len(output)
-            output.append(MessageItem(item_id, "completed", [OutputText(text)]))
+            logprobs = decode_token_data(call.token_data).logprobs or msgspec.UNSET
+            output.append(MessageItem(item_id, "completed", [OutputText(text, [], logprobs)]))
         if refusal:
             item_id = self._build_item_id(REFUSAL_CHANNEL)
             output.append(MessageItem(item_id, "completed", [Refusal(refusal)]))
@@ -208,6 +214,10 @@ class ResponseRenderer(Renderer):
         if isinstance(item, ToolSearchCallItem):  # The API has no delta event for it.
             return b": keep-alive\n\n"
         name, fields = _REFUSAL_DELTA_FORMAT if is_refusal else _DELTA_FORMATS[type(item)]
+        if channel == TEXT_CHANNEL:
+            logprobs = self._tokens.take_values(LOGPROBS_CHANNEL) if self._tokens else []
+            self._logprobs += logprobs
+            fields += b',"logprobs":%b' % _encode(logprobs)
         values = (name, name, self._event_count, _encode(item.id), index, _encode(text), fields)
         self._event_count += 1
         return _DELTA_EVENT % values
@@ -217,10 +227,21 @@ class ResponseRenderer(Renderer):
         if not call.text and not call.tool_calls:
             events = self._add_text_item(TEXT_CHANNEL, 0)
             self._channel, self._sent_texts[TEXT_CHANNEL] = TEXT_CHANNEL, ""
+        if self._tokens and self._tokens.has_unsent_values(LOGPROBS_CHANNEL):
+            events += self._render_last_logprobs(self._tokens)
         status = self._complete_response(call)
         # A result does not show whether its text followed its tool calls.
         events += self._finish_item("completed" if call.tool_calls else status)
         return events + self._render_event(status, response=self._response)
+
+    def _render_last_logprobs(self, tokens: TokenStream) -> bytes:
+        """As on servers, a message has those of all tokens, also of reasoning and tool calls."""
+        if self._channel == TEXT_CHANNEL:
+            return self._render_delta_event(TEXT_CHANNEL, "")
+        if (index := self._item_indexes.get(TEXT_CHANNEL)) is not None:
+            part = cast(OutputText, cast(MessageItem, self._response.output[index]).content[0])
+            part.logprobs = [*(part.logprobs or ()), *tokens.take_values(LOGPROBS_CHANNEL)]
+        return b""
 
     def _add_text_item(self, channel: int, offset: int) -> bytes:
         item_id, is_text = self._build_item_id(channel), channel != REASONING_CHANNEL
@@ -259,8 +280,9 @@ class ResponseRenderer(Renderer):
                 item.content = [Refusal(text)]
                 events = render("refusal.done", content_index=0, refusal=text)
             elif isinstance(item, MessageItem):
-                item.content = [OutputText(text)]
-                events = render("output_text.done", content_index=0, text=text, logprobs=[])
+                logprobs, self._logprobs = self._logprobs, []
+                item.content = [OutputText(text, [], logprobs or msgspec.UNSET)]
+                events = render("output_text.done", content_index=0, text=text, logprobs=logprobs)
             else:
                 item.content = [ReasoningText(text)]
                 events = render("reasoning_text.done", content_index=0, text=text)

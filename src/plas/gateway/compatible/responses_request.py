@@ -28,6 +28,7 @@ from plas.gateway.sampling import (
     Simulation,
     TokenCount,
     ToolChoice,
+    TopLogprobCount,
 )
 from plas.protocol.chat import ChatMessage
 
@@ -97,6 +98,7 @@ class ResponsesRequest(msgspec.Struct, Generic[ItemT], gc=False):
     stream: bool | None = None
     store: bool | None = None
     include: list[str] | None = None
+    top_logprobs: TopLogprobCount | None = None
     ignore_eos: bool = False
     simulation: Simulation | None = None
     truncation: Literal["auto", "disabled"] | None = None
@@ -183,7 +185,7 @@ def translate_request(
     parameters = _build_parameters(request, dict(tools))
     if request.text is not None:
         _add_text_options(request.text, parameters, extensions)
-    return CallInput(
+    call = CallInput(
         encode_messages(instructions),
         encode_tools(functions),
         parameters,
@@ -192,6 +194,9 @@ def translate_request(
         truncates_prompt=request.truncation == "auto",
         source_api="responses",
     )
+    if "message.output_text.logprobs" in (request.include or ()):
+        call.request_token_data(logprobs=True, top_logprobs=request.top_logprobs)
+    return call
 
 
 def _check_fields(request: ResponsesRequest[msgspec.Raw], extensions: JsonObject) -> None:
@@ -199,8 +204,6 @@ def _check_fields(request: ResponsesRequest[msgspec.Raw], extensions: JsonObject
     if isinstance(cache_options, dict) and cache_options.get("prewarm"):
         reason = "each response has an output; set `max_output_tokens` to 1 instead"
         raise build_unsupported_error("prompt_cache_options.prewarm", reason)
-    if "message.output_text.logprobs" in (request.include or ()):
-        raise build_unsupported_error("include", "a result holds no log probabilities")
     reasoning = request.reasoning or Reasoning()
     reject_vendor_fields(
         {

@@ -22,6 +22,8 @@ class Router:
         self._routes: dict[str, list[tuple[re.Pattern[str], str, Handler]]] = {}
         self._static_routes: dict[tuple[str, str], tuple[str, Handler]] = {}
         """By method and path: the routes without a parameter, which need no pattern match."""
+        self._static_paths: set[str] = set()
+        """As in OpenAPI, no route with a parameter matches these."""
         self._tasks: defaultdict[str, set[asyncio.Task[None]]] = defaultdict(set)
         """The running coroutines of each route."""
         self._tenant_task_counts: Counter[tuple[str, str]] = Counter()
@@ -36,6 +38,7 @@ class Router:
         self._routes.setdefault(method, []).append((pattern, template, handler))
         if not pattern.groups:
             self._static_routes[method, template] = (template, handler)
+            self._static_paths.add(template)
 
     def dispatch(self, exchange: Exchange) -> None:
         try:
@@ -71,7 +74,10 @@ class Router:
 
     def _call_matching_handler(self, exchange: Exchange) -> Coroutine[Any, Any, None] | None:
         path = exchange.path
-        for pattern, template, handler in self._routes.get(exchange.method, ()):
+        is_static = path in self._static_paths
+        for pattern, template, handler in (
+            () if is_static else self._routes.get(exchange.method, ())
+        ):
             if match := pattern.fullmatch(path):
                 exchange.route = template
                 if "%" in path:
@@ -80,7 +86,10 @@ class Router:
         allowed_methods = ", ".join(
             method
             for method, routes in self._routes.items()
-            if any(pattern.fullmatch(path) for pattern, _, _ in routes)
+            if any(
+                template == path if is_static else pattern.fullmatch(path)
+                for pattern, template, _ in routes
+            )
         )
         if not allowed_methods:
             raise HttpError(404, "route_not_found", f"no route matches the path {path[:200]!r}")

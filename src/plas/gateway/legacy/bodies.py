@@ -115,6 +115,7 @@ def hash_version_1_preamble(data: bytes) -> str:
 def _mark_forwarded_fields(path: str, fields: JsonObject, version: int) -> JsonObject:
     rejected_names = _REJECTED_SINCE_VERSION_3 if version >= 3 else _REJECTED_SINCE_VERSION_2
     names = rejected_names.union(_BODY_TYPES[path].__struct_encode_fields__)
+    names -= {"return_prompt_token_ids"}
     return {
         name if name in names else FORWARDED_PREFIX + name: value for name, value in fields.items()
     }

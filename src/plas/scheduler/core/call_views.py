@@ -55,6 +55,7 @@ def describe_completed_call(call: OpenCall, report: Finished, now: float) -> Cal
         stop_sequence=report.stop_sequence,
         reasoning=report.reasoning,
         details=report.details,
+        token_data=report.token_data,
         model=record.variant or call.member.model,
         created_unix_s=record.created_unix_s,
         response_id=record.response_id,

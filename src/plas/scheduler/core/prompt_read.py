@@ -3,6 +3,8 @@
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from plas.protocol.calls import PromptPart
 from plas.scheduler.core.history import decode_call, iterate_ancestors
 from plas.scheduler.core.state import Program
@@ -29,7 +31,7 @@ def plan_prompt_reads(
     def build_parts(contents: list[bytes], bodies: Sequence[bytes] = ()) -> T:
         if len(contents) < len(chain) or len(bodies) < len(outputs):
             return on_parts(None)
-        results = map(decode_call, bodies)
+        results = (replace(decode_call(body), token_data=b"") for body in bodies)
         return on_parts(
             [
                 PromptPart(content, next(results) if has_output else None)

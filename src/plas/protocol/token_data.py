@@ -1,0 +1,35 @@
+"""A real server's log probabilities and token IDs of one result. See journal/token-data.md."""
+
+from typing import Any
+
+import msgspec
+import zstandard
+
+from plas.protocol.chat import decompress_content
+from plas.protocol.engines import LOGPROBS_CHANNEL, PROMPT_TOKEN_IDS_CHANNEL, TOKEN_IDS_CHANNEL
+
+
+class TokenData(msgspec.Struct, gc=False):
+    logprobs: list[msgspec.Raw] = []
+    """The server's `logprobs.content`, without whitespace."""
+    token_ids: list[int] = []
+    prompt_token_ids: list[int] = []
+
+    def get_channels(self) -> dict[int, list[Any]]:
+        return {
+            PROMPT_TOKEN_IDS_CHANNEL: self.prompt_token_ids,
+            TOKEN_IDS_CHANNEL: self.token_ids,
+            LOGPROBS_CHANNEL: self.logprobs,
+        }
+
+
+_compress = zstandard.ZstdCompressor(1).compress
+_decode = msgspec.json.Decoder(TokenData).decode
+
+
+def encode_token_data(token_data: TokenData) -> bytes:
+    return _compress(msgspec.json.encode(token_data))
+
+
+def decode_token_data(data: bytes) -> TokenData:
+    return _decode(decompress_content(data)) if data else TokenData()
