@@ -33,7 +33,8 @@ suffices. We had expected to need a third phase that writes all maps before the 
 | `recovery_version` is in the slot map | It is in the store, in the column of the last restore | Position files of 0.4.0 carry that column's value, so they stay valid |
 | Gateways and hosts order owners by recovery version | The scheduler raises its epochs above those that they report | Generations and attempt IDs contain the epoch, and would all have needed the second number |
 | `min_map_version` is the only rule for maps | A store also stops if its slots differ without a resize that it has recorded | Released maps lack the minimum, and so does a recovery's map for a cell that it did not know. That cell would have deleted its programs |
-| A move continues if both stores have recorded the resize | Its source must also be intact | A source from the middle of the resize has forgotten later exports |
+| A move continues if both stores have recorded the resize | Its source also unloads every outgoing program | A source from the middle of the resize has forgotten later exports |
+| The latest claim wins | Unless its recovery did not know the other claimant | A stale configuration would renew the claims of a backup |
 | A scheduler stops at an empty or restored store | It waits | Roles start in any order, also without a supervisor |
 | `plas init` sets a recovery version | It leaves 0 | After a mistaken `plas init` on an emptied store, any witness still stops the cell |
 
@@ -43,6 +44,17 @@ progress over other ranges, and could give a moved slot back to its source.
 With `--accept-loss`, every cell without a live owner gets a new recovery version, although its store looks intact.
 Otherwise a position file on another machine would stop it later, and need a second command.
 
+## What the command cannot see
+
+The command reads only its file, the stores that this lists, and local position files. Two rules therefore do not depend on its diagnosis.
+
+- **A recovered source serves no outgoing program.** A shard whose store was recovered during the open resize unloads those programs when it
+  is acquired. The target keeps its own copy, or else imports the source's. An import restarts if the source now has fewer calls than it has sent.
+  The price is that `--accept-loss` during a resize also reruns the open attempts of an intact source's outgoing programs.
+- **A recovery's map states its scope:** the cells that the command knew, and the latest map that it read. A later map with another cell proves that
+  its file was stale. A scheduler that sees one stops, and gateways, hosts and other cells send theirs instead of taking the recovery's.
+  The next resize clears the scope, because it can add that cell anew. Asking the running nodes from the command would miss stopped ones and remote position files.
+
 ## What failed
 
 - **A gap in the epochs as the fence.** A recovery first added 1,024 to each epoch, to fence a scheduler that had
@@ -51,8 +63,10 @@ Otherwise a position file on another machine would stop it later, and need a sec
 - **Storing the scheduler's map unconditionally.** As in 0.4.0, a running scheduler wrote its map with each exchange. In seed 64, that
   initialized a store that had just been emptied, and the cell served it. It would also have given a rolled-back store claims to data that it
   lacked. The store now takes a map only if it still has the version that the scheduler knows.
-- **Continuing a move from a restored source**, to keep the programs that had not moved. In seed 399, the source served a program that the target
+- **Letting a restored source serve its outgoing programs.** In seed 399, it served one that the target
   had imported, and the new result was lost. The model of claims misses this, because its source serves nothing.
+- **Ending the moves of a damaged source** instead. That lost the programs that had not moved, and left the bug in a source whose rollback no witness had revealed yet.
+  Counting every idle cell as damaged would have lost programs of intact stores.
 - **Continuing every open move.** A restored target keeps its stale rows instead of the imported ones.
   `tests/admin/test_claims.py` shows that loss.
 
@@ -64,5 +78,5 @@ every result of an intact store remains. Before the last of these fixes, seeds 0
 838 crashed recoveries.
 
 The simulation does not show that intact cells must be held during an open resize: 30 seeds pass without that hold,
-because a damaged cell already blocks most steps of the coordinator. The hold rests on an argument. A map that was
-decided before the damage can still reach an intact cell after the command has read that cell.
+because a damaged cell already blocks most steps of the coordinator. But a map that was
+decided before the damage can still reach an intact cell after the command has read that cell. `test_recovery_witnesses.py` delivers one, and loses a new result without the hold.

@@ -129,14 +129,6 @@ class Model:
 @pytest.mark.parametrize("continues_every_move", [False, True])
 def test_recovery_keeps_every_row_of_an_intact_store(monkeypatch, continues_every_move):
     if continues_every_move:
-        monkeypatch.setattr(claims, "_choose_owners", lambda _, owners, winner, __: owners[winner])
+        monkeypatch.setattr(claims, "_choose_owners", lambda _, owners, winner: owners[winner])
     lossy_seeds = [seed for seed in range(300) if Model(seed).count_lossy_recoveries()]
     assert bool(lossy_seeds) == continues_every_move, lossy_seeds
-
-
-@pytest.mark.parametrize(("damaged_cell", "is_open"), [(0, False), (1, True)])
-def test_move_ends_if_its_source_can_have_forgotten_an_export(damaged_cell, is_open):
-    source, target = build_assignment([(0, 0)]), build_assignment([(1, 0)])
-    slot_map = SlotMap(5, 1, 1, {}, target, Resize(3, source, {}, target))
-    fit = fit_slot_map({0: slot_map, 1: slot_map}, slot_map, [0, 1], [damaged_cell])
-    assert (fit.slot_map.assignment, fit.slot_map.resize is not None) == (target, is_open)

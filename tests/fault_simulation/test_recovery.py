@@ -103,7 +103,7 @@ def test_running_nodes_return_to_the_slot_map_of_a_restored_cluster(start_fleet,
     restore_backup(backup_path, fleet.data_directory, replaces_original=True)
     fleet.apply_sizes(read_identity(fleet.data_directory).cell_sizes)
     fleet.start()
-    fleet.recover(Loss.RESTORE)
+    fleet.recover(Loss.RESTORE, gives_up_retired_cells=True)  # As `plas up` does.
     assert fleet.run_calls() == results
     fleet.expect_new_results()
 

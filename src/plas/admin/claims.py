@@ -5,13 +5,21 @@ the highest map version wins. journal/explicit-recovery.md gives the reasons.
 """
 
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 
 from msgspec.structs import replace
 
-from plas.protocol.slots import CellEntry, Resize, ShardAddress, SlotMap, SlotRange, merge_ranges
+from plas.protocol.slots import (
+    CellEntry,
+    Resize,
+    ShardAddress,
+    SlotMap,
+    SlotRange,
+    find_missed_cell,
+    merge_ranges,
+)
 
 Owners = tuple[ShardAddress, ShardAddress]
 """The source and the target shard of a slot. They are equal unless its programs are moving."""
@@ -33,13 +41,8 @@ def find_latest_map(slot_maps: Mapping[int, SlotMap]) -> SlotMap:
     return max(slot_maps.values(), key=lambda slot_map: slot_map.version)
 
 
-def fit_slot_map(
-    slot_maps: Mapping[int, SlotMap],
-    base: SlotMap,
-    heirs: Sequence[int],
-    damaged_cells: Collection[int] = (),
-) -> Fit:
-    """`slot_maps` has the map in each cell's store. `damaged_cells` have lost commits.
+def fit_slot_map(slot_maps: Mapping[int, SlotMap], base: SlotMap, heirs: Sequence[int]) -> Fit:
+    """`slot_maps` has the map in each cell's store.
 
     An unclaimed slot stays in its shard of `base` if that cell is one of `heirs`, and otherwise
     goes to the first of them.
@@ -57,12 +60,10 @@ def fit_slot_map(
     resizes: list[Resize] = []
     for start, end in pairwise(sorted(boundaries)):
         if claims := _list_claims(slot_maps, start):
-            winner = max(claims, key=lambda cell: slot_maps[cell].version)
-            source, target = _choose_owners(slot_maps, claims, winner, damaged_cells)
+            winner = _choose_winner({cell: slot_maps[cell] for cell in claims})
+            source, target = _choose_owners(slot_maps, claims, winner)
             for cell, _ in set(claims[winner]) - {source, target}:
-                if cell in damaged_cells or not _has_recorded_resize(
-                    slot_maps.get(cell), slot_maps[winner]
-                ):
+                if not _has_recorded_resize(slot_maps.get(cell), slot_maps[winner]):
                     fit.cancelled_counts[cell] += end - start
             for cell in claims.keys() - {source[0], target[0]}:
                 fit.discarded_counts[cell] += end - start
@@ -92,16 +93,23 @@ def _list_claims(slot_maps: Mapping[int, SlotMap], slot: int) -> dict[int, Owner
     return claims
 
 
-def _choose_owners(
-    slot_maps: Mapping[int, SlotMap],
-    claims: dict[int, Owners],
-    winner: int,
-    damaged_cells: Collection[int],
-) -> Owners:
-    """A move continues only if both stores have recorded its resize, and the source is intact.
+def _choose_winner(claimed_maps: Mapping[int, SlotMap]) -> int:
+    """The latest map wins, unless it is of a recovery that did not know another claimant."""
 
-    An earlier target can have stale programs, which it would keep instead of the imported ones. An
-    earlier source would serve programs that the target has imported since.
+    def rank_claim(cell: int) -> tuple[bool, int]:
+        slot_map = claimed_maps[cell]
+        missed_cells = (find_missed_cell(slot_map, other) for other in claimed_maps.values())
+        return all(missed is None for missed in missed_cells), slot_map.version
+
+    return max(claimed_maps, key=rank_claim)
+
+
+def _choose_owners(
+    slot_maps: Mapping[int, SlotMap], claims: dict[int, Owners], winner: int
+) -> Owners:
+    """A move continues only if both stores have recorded its resize.
+
+    An earlier target can have stale programs, which it would keep instead of the imported ones.
     """
     source, target = owners = claims[winner]
     if source == target:
@@ -109,11 +117,8 @@ def _choose_owners(
     target_map = slot_maps.get(target[0])
     if claims.get(target[0]) != owners or not _has_recorded_resize(target_map, slot_maps[winner]):
         return source, source
-    is_source_intact = source[0] == target[0] or (
-        source[0] not in damaged_cells
-        and _has_recorded_resize(slot_maps.get(source[0]), slot_maps[winner])
-    )
-    return owners if is_source_intact and source in claims.get(source[0], ()) else (target, target)
+    has_source = _has_recorded_resize(slot_maps.get(source[0]), slot_maps[winner])
+    return owners if has_source and source in claims.get(source[0], ()) else (target, target)
 
 
 def _has_recorded_resize(slot_map: SlotMap | None, moving_map: SlotMap) -> bool:

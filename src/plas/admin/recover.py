@@ -180,6 +180,8 @@ class _Recovery:
             self._idle_cells,
             self._interrupted_cells,
         )
+        if not self._options.gives_up_retired_cells:
+            evidence.known_cell_count = 1 + max([*self._stores.cells, *self._options.lost_cells])
         plan = plan_recovery(self._config, evidence, round(1000 * time.time()))
         if plan is not None and plan.get_loss() > self._options.accepted_loss:
             for line in plan.describe():

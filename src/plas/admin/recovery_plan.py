@@ -7,7 +7,7 @@ from enum import IntEnum
 from msgspec.structs import replace
 
 from plas.admin.claims import find_latest_map, fit_slot_map
-from plas.protocol.slots import CellEntry, SlotMap, has_missed_change
+from plas.protocol.slots import CellEntry, RecoveryScope, SlotMap, has_missed_change
 from plas.protocol.wire import ShardPosition
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.store.interface import StoreState
@@ -37,6 +37,8 @@ class Evidence:
     """Cells that do not serve, and so have not compared their stores with their position files."""
     interrupted_cells: Collection[int] = ()
     """Cells that were held before this command began."""
+    known_cell_count: int | None = None
+    """None if the operator gives up every cell that the configuration omits."""
 
 
 @dataclass
@@ -69,8 +71,7 @@ def plan_recovery(config: ClusterConfig, evidence: Evidence, now_ms: int) -> Rec
     if not heirs:
         raise ConfigError("no cell with shards is left")
     base = find_latest_map(slot_maps) if slot_maps else evidence.known_map
-    damaged_cells = {cell for cell, (loss, _) in problems.items() if loss is not Loss.NONE}
-    fit = fit_slot_map(slot_maps, base, heirs, damaged_cells)
+    fit = fit_slot_map(slot_maps, base, heirs)
     plan = RecoveryPlan(fit.slot_map, held_cells | fit.discarded_counts.keys())
     plan.findings += [(Loss.ANY, f"cell {cell} is given up") for cell in evidence.lost_cells]
     plan.findings += [(loss, f"cell {cell}: {text}") for cell, (loss, text) in problems.items()]
@@ -90,8 +91,24 @@ def plan_recovery(config: ClusterConfig, evidence: Evidence, now_ms: int) -> Rec
     version = 1 + max(
         now_ms, evidence.known_map.version, *(state.get_max_version() for state in states.values())
     )
-    plan.slot_map = _complete_map(config, fit.slot_map, version, slot_maps, plan.held_cells)
+    plan.slot_map = replace(
+        _complete_map(config, fit.slot_map, version, slot_maps, plan.held_cells),
+        recovery_scope=_build_scope(evidence),
+    )
     return plan
+
+
+def _build_scope(evidence: Evidence) -> RecoveryScope | None:
+    """A repeat with the same stale configuration knows no more than the first recovery."""
+    if evidence.known_cell_count is None:
+        return None
+    scopes = [
+        slot_map.recovery_scope or RecoveryScope(0, slot_map.version)
+        for slot_map in (evidence.known_map, *evidence.slot_maps.values())
+    ]
+    latest_scope = evidence.known_map.recovery_scope or RecoveryScope(0, 0)
+    cell_count = max(evidence.known_cell_count, latest_scope.cell_count)
+    return RecoveryScope(cell_count, max(scope.map_version for scope in scopes))
 
 
 def _diagnose_store(cell: int, evidence: Evidence) -> tuple[Loss, str] | None:

@@ -149,7 +149,7 @@ class Coordinator:
             if cell not in cells or cells[cell].shard_count <= shard:
                 cells[cell] = replace(slot_map.cells[cell], shard_count=shard + 1)
         resize = Resize(slot_map.version + 1, slot_map.assignment, self._cells)
-        await self._publish_map(slot_map, cells=cells, resize=resize)
+        await self._publish_map(slot_map, cells=cells, resize=resize, recovery_scope=None)
 
     async def _collect_stats(self, cells: dict[int, CellEntry]) -> dict[ShardAddress, ShardStats]:
         async def fetch_stats(cell: int, shard: int) -> tuple[ShardAddress, ShardStats]:

@@ -134,16 +134,16 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     ownership = Ownership(
         server, store, check, name, address, len(config.cells[arguments.cell].schedulers)
     )
+    position_file = PositionFile(
+        arguments.position_file or build_default_path(arguments.config, arguments.cell, name),
+        store,
+        server.slot_maps,
+        (config.fleet_id, arguments.cell),
+    )
     listener = None
     tasks: list[asyncio.Task[None]] = []
     try:
         await _open_store(config, arguments, store, server)
-        position_file = PositionFile(
-            arguments.position_file or build_default_path(arguments.config, arguments.cell, name),
-            store,
-            server.slot_maps,
-            (config.fleet_id, arguments.cell),
-        )
         position_file.report_positions()
         # Not earlier: a refused connection tells peers that the previous process has ended.
         listener = await _listen(config, arguments, server)
@@ -178,4 +178,5 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
         if listener is not None:
             listener.close()
         server.close_connections()
+        position_file.close()
         await store.close()

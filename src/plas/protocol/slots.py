@@ -72,6 +72,15 @@ class Resize(msgspec.Struct, array_like=True, frozen=True):
     """Unused since 0.5.0."""
 
 
+class RecoveryScope(msgspec.Struct, array_like=True, frozen=True):
+    """What `plas recover` knew of the fleet. A stale configuration can omit an added cell."""
+
+    cell_count: int
+    """It has read or given up the cells below this index."""
+    map_version: int
+    """Of the latest map that it has read, apart from those of earlier recoveries."""
+
+
 class SlotMap(Message):
     version: int
     initial_cell_count: int
@@ -89,6 +98,8 @@ class SlotMap(Message):
     """By cell, a version that its store has recorded. A store with an earlier map has lost data."""
     max_body_bytes: int = Limits().body_bytes
     """The highest `limits.body_bytes` so far. Gateways read the repeats of calls up to it."""
+    recovery_scope: RecoveryScope | None = None
+    """Of the recoveries since the last resize began, unless they gave up all unlisted cells."""
 
     def get_source(self) -> Assignment:
         """Return the assignment before the open resize, or else the current one."""
@@ -215,6 +226,15 @@ def has_missed_change(stored: SlotMap, offered: SlotMap, cell: int) -> bool:
     ranges = offered.get_source().list_ranges(cell)
     expected = (stored.get_source(), stored.resize and stored.resize.target)
     return all(ranges != assignment.list_ranges(cell) for assignment in expected if assignment)
+
+
+def find_missed_cell(recovered: SlotMap, earlier: SlotMap) -> int | None:
+    """Return a cell that has slots in `earlier`, and that the recovery did not know."""
+    scope = recovered.recovery_scope
+    if scope is None or not scope.map_version < earlier.version < recovered.version:
+        return None
+    cells = (cell for cell in sorted(earlier.cells) if cell >= scope.cell_count)
+    return next(filter(earlier.has_slots, cells), None)
 
 
 def merge_ranges(ranges: Iterable[SlotRange]) -> Assignment:

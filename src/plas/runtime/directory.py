@@ -16,7 +16,7 @@ from plas.protocol.calls import AnyReply
 from plas.protocol.engines import CommandFrame
 from plas.protocol.moves import Redirect
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
-from plas.protocol.slots import SlotMap, SlotMapCache
+from plas.protocol.slots import SlotMap, SlotMapCache, find_missed_cell
 from plas.protocol.wire import (
     Announcement,
     FromScheduler,
@@ -269,7 +269,10 @@ class Directory:
             if type(message) is Announcement:
                 self._apply_announcement(connection, message)
             elif type(message) is SlotMap:
-                self._slot_maps.update(message)
+                if find_missed_cell(message, self._slot_maps.current) is None:
+                    self._slot_maps.update(message)
+                else:
+                    connection.send(self._slot_maps.current)  # This stops the recovered cell.
             else:
                 if type(message) is Redirect:
                     self._request_slot_map(connection, message.map_version)

@@ -160,9 +160,9 @@ class RollbackDetector:
             self._acquisitions[shard] = acquisition.epoch, acquisition.commit_number
         return acquisition
 
-    async def stop_cell(self, problem: str) -> NoReturn:
+    async def stop_cell(self, problem: str, remedy: str = REMEDY) -> NoReturn:
         """Record `problem` in the store, which stops every scheduler, and raise it."""
-        reason, recovery_version = f"{problem}; {REMEDY}", self._recovery_version
+        reason, recovery_version = f"{problem}; {remedy}", self._recovery_version
         while True:
             with suppress(StoreUnavailableError):
                 await self._store.set_stop_reason(reason, recovery_version)

@@ -5,6 +5,7 @@ import sqlite3
 from contextlib import ExitStack, contextmanager
 from unittest.mock import patch
 
+from plas.runtime.files import write_atomically
 from plas.store.sqlite import database
 from tests.fault_simulation.fleet.event_loop import Process
 
@@ -50,7 +51,13 @@ def patch_environment(simulation):
             simulation.run_for(delay_rng.choice([0.0, 0.1, 3.0]) * delay_rng.random())
         return connect(*arguments, **options)
 
+    def write_unless_killed(*arguments, **options):
+        """`Process.kill` unwinds the tasks, which a real SIGKILL does not."""
+        if simulation.running_process.is_alive:
+            write_atomically(*arguments, **options)
+
     replacements = {
+        "plas.scheduler.server.position_file.write_atomically": write_unless_killed,
         "time.monotonic": lambda: simulation.now,
         "time.time": read_unix_time,
         "time.thread_time": lambda: 0.0,

@@ -111,6 +111,10 @@ class Importer:
             rows.programs[key] = LOST_ROW
             rows.dropped_results += record.result_ids
             return MoveOutcome(request.request_id, "done")
+        if page.status == "stored" and record.call_count and _exceeds_snapshot(record, page):
+            rows.dropped_keys.append(key)
+            rows.dropped_results += record.result_ids
+            return MoveOutcome(request.request_id, "incomplete", 0)
         if page.offset == record.call_count:
             self._store_calls(key, page, record)
             if page.status == "stored":
@@ -151,3 +155,10 @@ class Importer:
             self._take_over_program(key, snapshot, page.exported_at, now)
             if (program := self._programs.live.get(key)) is not None:
                 self._commits.mark_changed(program)
+
+
+def _exceeds_snapshot(record: ImportRecord, page: ProgramPage) -> bool:
+    """Return whether the source has been rolled back since it sent the pages in `record`."""
+    snapshot = decode_snapshot(page.snapshot)
+    has_later_results = len(record.result_ids) > len(snapshot.summaries)
+    return has_later_results or record.call_count > snapshot.record.call_count

@@ -9,9 +9,12 @@ MAX_ABSENT_KEY_COUNT = 50_000
 
 
 class SlotGuard:
-    def __init__(self, address: ShardAddress, slot_maps: SlotMapCache) -> None:
+    def __init__(
+        self, address: ShardAddress, slot_maps: SlotMapCache, recovery_version: int = 0
+    ) -> None:
         self.address = address
         self.slot_maps = slot_maps
+        self._recovery_version = recovery_version
         self._absent_keys: set[tuple[int, str | tuple[bytes, ...]]] = set()
         """With their resize IDs, the program keys and call keys that their source shards lack."""
         self.transferred_keys = TransferredKeys(slot_maps)
@@ -25,6 +28,18 @@ class SlotGuard:
         slot = slot_map.compute_key_slot(key)
         source = slot_map.get_source()
         return self.address not in (slot_map.assignment.get_shard(slot), source.get_shard(slot))
+
+    def may_serve(self, key: str) -> bool:
+        """Return whether the copy of `key` that the shard has acquired can be the current one.
+
+        A store that is recovered during a resize can have forgotten that it exported a program.
+        """
+        slot_map = self.slot_maps.current
+        resize = slot_map.resize
+        # The recovery versions of releases before 0.5.0 are above every map version.
+        if resize and resize.resize_id < self._recovery_version <= slot_map.version:
+            return self.owns_slot(key)
+        return not self.is_stale(key)
 
     def is_resizing(self) -> bool:
         return self.slot_maps.current.resize is not None

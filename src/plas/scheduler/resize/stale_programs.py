@@ -1,9 +1,11 @@
 """Removes the programs that a restore has brought back after they had moved to another shard.
 
 Such a copy must not be served. A later resize would also take it for one that it has imported.
+The copies of an open move are only unloaded: the target imports those that it lacks.
 """
 
 from functools import partial
+from itertools import filterfalse
 
 from plas.protocol.calls import ProgramRequest
 from plas.protocol.moves import MoveOutcome, PurgeStalePrograms
@@ -28,7 +30,7 @@ class StalePrograms:
         lifecycle: Lifecycle,
         exporter: Exporter,
     ) -> None:
-        self.live_keys = set(filter(guard.is_stale, programs.live))
+        self.live_keys = set(filterfalse(guard.may_serve, programs.live))
         self._guard = guard
         self._commits = commits
         self._programs = programs
@@ -50,9 +52,10 @@ class StalePrograms:
 
     def redirect(self, peer: int, request: ProgramRequest) -> bool:
         """Return whether `request` is for a slot of another shard, and has been answered so."""
-        if is_stale := self._guard.is_stale(build_program_key(request.tenant, request.program_id)):
-            self._commits.add_reply(peer, self._guard.build_redirect(request.request_id))
-        return is_stale
+        if self._guard.may_serve(build_program_key(request.tenant, request.program_id)):
+            return False
+        self._commits.add_reply(peer, self._guard.build_redirect(request.request_id))
+        return True
 
     def handle_request(self, peer: int, request: PurgeStalePrograms) -> None:
         if request.map_version > self._scanned_version and not self._pending_read_count:

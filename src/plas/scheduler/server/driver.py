@@ -134,7 +134,7 @@ class SchedulerServer:
             acquisition,
             create_policy=self._create_policy,
             usage_origin=secrets.randbits(63),
-            guard=SlotGuard((self._cell, index), self.slot_maps),
+            guard=SlotGuard((self._cell, index), self.slot_maps, self.recovery_version),
         )
         self.shards[index].hosts.extend_timeouts(remaining_lease_s)
         self._host_registry.add_lost_hosts(self.shards[index].lost_hosts)

@@ -5,6 +5,7 @@ import glob
 import logging
 import math
 import os
+import threading
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -66,6 +67,9 @@ class PositionFile:
         self._path = path
         self._store = store
         self._slot_maps = slot_maps
+        self._pending_content = b""
+        self._write_lock = threading.Lock()
+        self._has_failed = False
 
     def report_positions(self) -> None:
         """Pass on what the file records, as a gateway that has kept running would."""
@@ -87,24 +91,38 @@ class PositionFile:
         self._slot_maps.offer(record.slot_map)
 
     async def run_updates(self) -> None:
-        written, written_at, has_failed = None, -math.inf, False
+        written, written_at = None, -math.inf
         while True:
             await asyncio.sleep(HEARTBEAT_INTERVAL_S / 5)
-            record = PositionRecord(
-                self._store.list_positions(), self._slot_maps.current, self._owner
-            )
-            is_due = time.monotonic() - written_at >= COMMIT_INTERVAL_S
-            if not (record.positions and self._slot_maps.stores_offers) or record == written:
+            if (record := self._build_record()) is None or record == written:
                 continue
-            if is_due or (not has_failed and _list_versions(record) != _list_versions(written)):
-                written_at, content = time.monotonic(), msgspec.json.encode(record)
-                try:
-                    await asyncio.to_thread(write_atomically, self._path, content, sync=True)
-                    written, has_failed = record, False
-                except OSError as error:  # A full disk must not stop the scheduler.
-                    if not has_failed:
-                        logger.warning("cannot write %s: %s", self._path, error)
-                    has_failed = True
+            is_due = time.monotonic() - written_at >= COMMIT_INTERVAL_S
+            has_new_version = _list_versions(record) != _list_versions(written)
+            if is_due or (has_new_version and not self._has_failed):
+                written_at, self._pending_content = time.monotonic(), msgspec.json.encode(record)
+                await asyncio.to_thread(self._write_pending_content)
+                written = written if self._has_failed else record
+
+    def close(self) -> None:
+        """Record the last commits. Call this once the scheduler can acknowledge no further one."""
+        if (record := self._build_record()) is not None:
+            self._pending_content = msgspec.json.encode(record)
+            self._write_pending_content()
+
+    def _build_record(self) -> PositionRecord | None:
+        """Return None until the store has been compared with the file."""
+        record = PositionRecord(self._store.list_positions(), self._slot_maps.current, self._owner)
+        return record if record.positions and self._slot_maps.stores_offers else None
+
+    def _write_pending_content(self) -> None:
+        with self._write_lock:  # A thread of `run_updates` can outlast its task.
+            try:
+                write_atomically(self._path, self._pending_content, sync=True)
+                self._has_failed = False
+            except OSError as error:  # A full disk must not stop the scheduler.
+                if not self._has_failed:
+                    logger.warning("cannot write %s: %s", self._path, error)
+                self._has_failed = True
 
 
 def _list_versions(record: PositionRecord | None) -> list[int]:

@@ -7,7 +7,13 @@ import msgspec
 from msgspec.structs import replace
 
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
-from plas.protocol.slots import CellEntry, SlotMap, SlotMapCache, has_missed_change
+from plas.protocol.slots import (
+    CellEntry,
+    SlotMap,
+    SlotMapCache,
+    find_missed_cell,
+    has_missed_change,
+)
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.store.interface import SlotMapRow, StoreUnavailableError
 from plas.store.rollback import RollbackDetector
@@ -57,6 +63,8 @@ class StoredSlotMap(SlotMapCache):
         self._store = store
         self._cell = cell
         self._stored_body = b""
+        self._earlier_offer = self.current
+        """A map that reveals a cell which the recovery behind the current one has missed."""
         self._has_offer = asyncio.Event()
 
     def get_shard_count(self) -> int:
@@ -65,6 +73,9 @@ class StoredSlotMap(SlotMapCache):
     def offer(self, slot_map: SlotMap) -> None:
         if slot_map.version > max(self.offered.version, self.current.version):
             self.offered = slot_map
+            self._has_offer.set()
+        elif find_missed_cell(self.current, slot_map) is not None:
+            self._earlier_offer = slot_map
             self._has_offer.set()
 
     async def check_empty_store(self, is_offer_current: bool) -> None:
@@ -89,6 +100,7 @@ class StoredSlotMap(SlotMapCache):
         await self._exchange_map(await self._check_offer() if self.stores_offers else self.current)
 
     async def store_offer(self) -> None:
+        await self._check_recovery(self.current)
         if self.offered.version > self.current.version:
             await self._exchange_map(await self._check_offer())
 
@@ -103,6 +115,16 @@ class StoredSlotMap(SlotMapCache):
                 f"slot map has version {self.current.version} instead of {offered.version}"
             )
         return offered
+
+    async def _check_recovery(self, stored: SlotMap) -> None:
+        """Stop the cell if `stored` can give it the slots of a cell that is intact."""
+        for earlier in (self.current, self.offered, self._earlier_offer):
+            if (cell := find_missed_cell(stored, earlier)) is not None:
+                await self._store.stop_cell(
+                    f"the last recovery did not know cell {cell}",
+                    "repeat `plas recover --accept-loss` with a configuration that lists it, or "
+                    f"give up its programs with --lost-cell {cell}",
+                )
 
     async def _exchange_map(self, offered: SlotMap) -> None:
         slot_map, body, known_version = self.current, self._stored_body, self.current.version
@@ -121,6 +143,7 @@ class StoredSlotMap(SlotMapCache):
                 f"the store of cell {self._cell} is from a release that gave each model its own "
                 "cells; stop that release, and run `plas migrate`"
             )
+        await self._check_recovery(stored)
         if not self._has_loaded:
             self._has_loaded = True
             stored = replace_addresses(stored, self._configured_cells, self._cell)
