@@ -164,6 +164,20 @@ def test_calls_run_only_on_the_engines_of_their_model(tmp_path):
     assert many["short_p99_slowdown"] < 1.5 < 4 < few["short_p99_slowdown"]
 
 
+def test_baseline_counts_a_live_program_only_in_its_first_model(tmp_path):
+    programs = [
+        build_chain("large", "small", "large", program_id=f"p{i}", arrival_s=3 * i)
+        for i in range(6)
+    ]
+    for program in programs:
+        program.calls[-1].delay_s = 100
+    path = write_programs(tmp_path, *programs, counts={"large": 3, "small": 1})
+    defaults = build_default_settings(read_metadata(path), 4)
+    limits = replace(defaults.limits, live_programs_per_engine=2)
+    settings = replace(defaults, limits=limits, policy=replace(defaults.policy, name="fcfs"))
+    assert not any(outcome.refusal_count for outcome in simulate_fleet(path, settings).outcomes)
+
+
 def test_failure_takes_the_same_share_of_each_model():
     workload = GeneratedWorkload("mixed-models", 8, duration_s=10)
     settings = build_default_settings(workload.metadata, 8)

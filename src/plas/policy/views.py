@@ -4,7 +4,7 @@ A `policy_state` belongs to the policy, and the shard never reads it.
 A policy narrows it to its own type.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from typing import Protocol
 
 from plas.protocol.engines import EngineShare, EngineSpec, Sampling
@@ -33,6 +33,10 @@ class Program(Protocol):
 
     @property
     def open_calls(self) -> Collection[str]: ...
+
+    @property
+    def members(self) -> "Mapping[str, PoolMember]":
+        """By model, in the order of first use."""
 
 
 class PoolMember(Protocol):

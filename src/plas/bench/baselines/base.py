@@ -28,6 +28,11 @@ def _can_hold(engine: EngineHandle, call: OpenCall) -> bool:
     return call.min_context_tokens < (engine.spec.context_tokens or math.inf)
 
 
+def _is_first_member(program: Program, member: PoolMember) -> bool:
+    """A program counts once toward the limit on live programs, in the model of its first call."""
+    return next(iter(program.members.values())) is member
+
+
 class BaselinePolicy(ABC):
     """Rejects programs only at the cluster's own limit on live programs."""
 
@@ -70,10 +75,10 @@ class BaselinePolicy(ABC):
         return
 
     def add_program(self, program: Program, member: PoolMember, now: float) -> None:
-        self._program_count += 1
+        self._program_count += _is_first_member(program, member)
 
     def remove_program(self, program: Program, member: PoolMember, now: float) -> None:
-        self._program_count -= 1
+        self._program_count -= _is_first_member(program, member)
         member.policy_state = None
 
     def enqueue_call(self, call: OpenCall, now: float) -> None:
