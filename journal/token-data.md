@@ -22,6 +22,13 @@ The host stops a response at 16 MiB. That was already its limit, but as a server
 A retry with equal text and other values ends the stream in `stream_diverged`. Otherwise the client would hold values that differ from
 the stored result, and from the probabilities under which the rest was sampled.
 
+## Text completions
+
+A raw prompt is stored as messages of 2,048 characters, so the scheduler, the store and the cache model need no second form of prompt.
+One message would be simpler, but two prompts would then never have a common segment. A token ID is four characters of base64, which is
+one token of the estimate. The route's arrays of log probabilities are stored as one object per token, so that they use the same channel.
+A batch of prompts gets 400, because a call has one result. So does `echo`, which evaluations use to score a prompt; it remains to be built.
+
 ## Where the servers differ
 
 - vLLM has `token_ids`, and SGLang `response_token_ids`. A client cannot know its server, so an unstreamed choice has both.

@@ -1,8 +1,10 @@
 """Compares the log probabilities and token IDs of a server with those through plas."""
 
 import secrets
+from collections import defaultdict
 
 import openai
+import pytest
 
 from tests.engine.helpers import wait_until
 from tests.gateway.test_stored_responses import check_input_token_counts
@@ -88,6 +90,44 @@ def compare_responses(direct, through_plas, model, text, streamed_count):
     assert through_plas.responses.retrieve(events[-1].response.id) == events[-1].response
 
 
+def request_text(client, arguments, call_id=""):
+    """Return the sum of the choices of a text completion, and its token counts."""
+    headers, total = {"X-Call-Id": call_id} if call_id else {}, defaultdict(list)
+    options = {"stream_options": {"include_usage": True}} if arguments["stream"] else {}
+    result = client.completions.create(**arguments, **options, extra_headers=headers)
+    for chunk in result if arguments["stream"] else [result]:
+        for choice in chunk.to_dict()["choices"]:
+            for name in ("text", "finish_reason", "token_ids", "prompt_token_ids"):
+                total[name] += choice.get(name) or ()
+            for name, column in (choice.get("logprobs") or {}).items():
+                total[name] += column
+    return total | {"usage": (chunk.usage.prompt_tokens, chunk.usage.completion_tokens)}
+
+
+def compare_text_completions(direct, through_plas, model, text):
+    def build_arguments(prompt, is_streamed, logprob_count):
+        options = {"return_token_ids": True, "cache_salt": secrets.token_hex(8)}
+        arguments = {"model": model, "prompt": prompt, "temperature": 0, "extra_body": options}
+        return arguments | {"stream": is_streamed, "logprobs": logprob_count}
+
+    prompt_ids = request_text(direct, build_arguments(text, False, 0))["prompt_token_ids"]
+    for case in (
+        (text, False, 2),
+        ([text], True, 0),
+        (prompt_ids, True, 2),
+        ([prompt_ids], False, 0),
+    ):
+        expected = request_text(direct, build_arguments(*case))
+        assert len(expected["token_logprobs"]) > 3 and expected["token_ids"]
+        arguments, call_id = build_arguments(*case), secrets.token_hex(8)
+        for is_streamed in (case[1], not case[1]):  # The second one is a repeat.
+            actual = request_text(through_plas, arguments | {"stream": is_streamed}, call_id)
+            assert actual == expected, (case, is_streamed, actual, expected)
+    for prompt in ("one two " * 100_000, prompt_ids[:1] * 200_000):
+        with pytest.raises(openai.BadRequestError, match="maximum context length is exceeded"):
+            through_plas.completions.create(model=model, prompt=prompt)
+
+
 def compare_token_data(server_url, cluster_url, text):
     """The answer to `text` must be deterministic. This also checks `input_tokens`."""
     with (
@@ -98,4 +138,5 @@ def compare_token_data(server_url, cluster_url, text):
         wait_until(lambda: model in [item.id for item in through_plas.models.list()])
         streamed_count = compare_chat(direct, through_plas, model, text)
         compare_responses(direct, through_plas, model, text, streamed_count)
+        compare_text_completions(direct, through_plas, model, text)
         check_input_token_counts(through_plas, model)

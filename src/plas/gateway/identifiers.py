@@ -16,7 +16,8 @@ CALL_ID_HEADERS = (b"x-call-id", b"idempotency-key")
 PROXY_REQUEST_ID_HEADER = b"x-plas-request-id"
 """A proxy gives each request a new value, and sends the same value again in a resend."""
 MESSAGES_PATH, RESPONSES_PATH, CHAT_PATH = "/v1/messages", "/v1/responses", "/v1/chat/completions"
-COMPLETION_PATHS = (MESSAGES_PATH, RESPONSES_PATH, CHAT_PATH)
+TEXT_PATH = "/v1/completions"
+COMPLETION_PATHS = (MESSAGES_PATH, RESPONSES_PATH, CHAT_PATH, TEXT_PATH)
 """The routes that read these headers."""
 
 # Surrogates stand for bytes that are not UTF-8.

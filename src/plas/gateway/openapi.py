@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from plas.gateway import native, native_bodies
-from plas.gateway.compatible import chat, messages, models, stored_responses
+from plas.gateway.compatible import chat, messages, models, stored_responses, text_completions
 from plas.gateway.compatible.errors import select_error_type
 from plas.gateway.compatible.messages_items import InputMessage
 from plas.gateway.compatible.messages_request import MessagesRequest
@@ -128,6 +128,12 @@ def _list_endpoints() -> list[Endpoint]:
             "create_chat_completion",
             chat.ChatRequest[LenientMessage, list[ChatTool] | None],
             chat.ChatCompletion,
+        ),
+        _describe_completion(
+            "/v1/completions",
+            "create_completion",
+            text_completions.TextRequest,
+            text_completions.TextCompletion,
         ),
         _describe_completion(
             "/v1/responses", "create_response", ResponsesRequest[InputItem], Response

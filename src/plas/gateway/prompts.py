@@ -78,6 +78,7 @@ class CallInput(msgspec.Struct, gc=False):
     thinking_budget_tokens: int | None = None
     truncates_prompt: bool = False
     returns_token_data: bool = False
+    is_text_completion: bool = False
     can_lower_max_tokens: bool = False
     """The API requires `max_tokens`, so agents send a large one whatever the model's context."""
     decoded_messages: list[ChatMessage] = []
@@ -202,6 +203,7 @@ class PromptEncoder:
         sampling.thinking_budget_tokens = call.thinking_budget_tokens
         sampling.truncates_prompt = call.truncates_prompt
         sampling.returns_token_data = call.returns_token_data
+        sampling.is_text_completion = call.is_text_completion
         if parameters.max_tokens and not (call.can_lower_max_tokens or call.truncates_prompt):
             sampling.has_exact_max_tokens = True
         sampling.has_default_max_tokens = not parameters.max_tokens

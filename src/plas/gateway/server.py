@@ -9,13 +9,20 @@ from typing import Any
 
 import msgspec
 
-from plas.gateway.compatible import chat, messages, models, responses, stored_responses
+from plas.gateway.compatible import (
+    chat,
+    messages,
+    models,
+    responses,
+    stored_responses,
+    text_completions,
+)
 from plas.gateway.compatible.errors import send_api_error
 from plas.gateway.context import HEALTH_PATH, Gateway
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.http.router import Router
 from plas.gateway.http.stalls import StallDetector
-from plas.gateway.identifiers import CHAT_PATH, MESSAGES_PATH, RESPONSES_PATH
+from plas.gateway.identifiers import CHAT_PATH, MESSAGES_PATH, RESPONSES_PATH, TEXT_PATH
 from plas.gateway.large_bodies import LargeBodyPacer
 from plas.gateway.multiplex import open_channel
 from plas.gateway.native import NativeApi
@@ -48,6 +55,7 @@ def build_gateway(config: ClusterConfig, cell: int) -> Gateway:
     gateway.router.add("GET", MULTIPLEX_PATH, partial(open_channel, gateway, multiplexed_router))
     for path, api in (
         (CHAT_PATH, chat.API),
+        (TEXT_PATH, text_completions.API),
         (RESPONSES_PATH, responses.API),
         (MESSAGES_PATH, messages.API),
     ):

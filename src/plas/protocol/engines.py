@@ -52,6 +52,8 @@ class Sampling(msgspec.Struct, array_like=True, gc=False):
     """The gateway has no API keys, so a real server need not separate its tenants' caches."""
     returns_token_data: bool = False
     """`options` ask for log probabilities or token IDs, which only real servers have."""
+    is_text_completion: bool = False
+    """The messages are those of `split_prompt`, and a real server applies no chat template."""
 
     def get_context_limit(self, current_tokens: int) -> int:
         """Return the call's limit, which a reload to `current_tokens` does not change."""

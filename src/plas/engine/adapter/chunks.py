@@ -42,6 +42,8 @@ class Choice(msgspec.Struct, gc=False):
     matched_stop: Any = None
     message: Delta | None = None
     """An unstreamed response has this instead of `delta`."""
+    text: Any = None
+    """A text completion has this instead."""
     # Only `TokenCollector` decodes these. The last two are those of SGLang.
     logprobs: msgspec.Raw = _NULL
     token_ids: msgspec.Raw = _NULL
@@ -77,6 +79,10 @@ class Chunk(msgspec.Struct, gc=False):
     model: Any = None
     prompt_token_ids: msgspec.Raw = _NULL
     sglext: msgspec.Raw = _NULL
+
+    def convert_text_to_deltas(self) -> None:
+        for choice in self.choices or ():
+            choice.delta = Delta(choice.text if isinstance(choice.text, str) else None)
 
     def remove_message_prefix(self, prefix: str) -> None:
         for choice in self.choices or ():

@@ -113,8 +113,9 @@ class _Buffer:
 class _ResponseParser(_Buffer):
     """Splits a response into chunks. `data` is an incomplete event or a JSON document."""
 
-    def __init__(self, on_chunk: Callable[[Chunk], None]) -> None:
+    def __init__(self, on_chunk: Callable[[Chunk], None], is_text_completion: bool = False) -> None:
         super().__init__()
+        self._is_text_completion = is_text_completion
         self.is_finished = self.is_stream = self.has_usage = self._has_output = False
         self._on_chunk = on_chunk
 
@@ -151,6 +152,8 @@ class _ResponseParser(_Buffer):
                 code if type(code) is int and 400 <= code < 600 and not self._has_output else None
             )
             raise ServerError(f"error event: {_get_error_message(chunk.error)}", status)
+        if self._is_text_completion:
+            chunk.convert_text_to_deltas()
         for choice in chunk.choices or ():
             if choice.finish_reason:
                 if choice.finish_reason in TRUNCATING_FINISH_REASONS:
@@ -194,11 +197,15 @@ class ServerClient:
         return bytes(buffer.data)
 
     async def stream_completion(
-        self, body: bytes, on_chunk: Callable[[Chunk], None], headers: dict[str, str] | None = None
+        self,
+        body: bytes,
+        on_chunk: Callable[[Chunk], None],
+        headers: dict[str, str] | None = None,
+        is_text_completion: bool = False,
     ) -> None:
         """Pass each chunk to `on_chunk`, and return at the end of a complete response."""
-        parser = _ResponseParser(on_chunk)
-        path = "/v1/chat/completions"
+        parser = _ResponseParser(on_chunk, is_text_completion)
+        path = "/v1/completions" if is_text_completion else "/v1/chat/completions"
         try:
             head = await self.pool.send_request(
                 path, parser.parse, body, headers, is_idempotent=False

@@ -18,6 +18,7 @@ from plas.protocol.chat import (
     decompress_content,
     extend_content,
 )
+from plas.protocol.text_prompts import join_prompt
 
 # What a chat template can add: a default system prompt with instructions for tools, and markers
 # around each message. The JSON punctuation of the messages is counted on top of these.
@@ -47,6 +48,7 @@ class _ContentPart(msgspec.Struct, gc=False):
 
 _outline_decoder = msgspec.json.Decoder(list[_MessageOutline])
 _array_decoder = msgspec.json.Decoder(list[msgspec.Raw])
+_messages_decoder = msgspec.json.Decoder(list[ChatMessage])
 _content_decoder = msgspec.json.Decoder(list[_ContentPart])
 _options_decoder = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
@@ -69,6 +71,11 @@ class Conversation(msgspec.Struct, gc=False):
     """That of `Sampling`, if the server can reject a `max_tokens` beyond its context."""
     budget_rejection: str = ""
     """The server's error for the thinking budget, if that has been removed from `options`."""
+    text_prompt: str | list[int] | None = None
+    """The server gets this instead of `messages` in a text completion."""
+
+    def join_text_prompt(self) -> None:
+        self.text_prompt = join_prompt(_messages_decoder.decode(b"[%b]" % b",".join(self.messages)))
 
     def is_continued(self) -> bool:
         """With `add_generation_prompt`, the server decides whether its reply repeats a prefill."""

@@ -208,6 +208,8 @@ class Enrolment:
         try:
             is_vllm = self._info.kind == "vllm"
             conversation = assemble_conversation(parts, dispatch.sampling.options, is_vllm)
+            if dispatch.sampling.is_text_completion:
+                conversation.join_text_prompt()
             conversation.variant_model = self._info.variants.get(dispatch.variant, "")
             if budget_tokens := dispatch.sampling.thinking_budget_tokens:
                 conversation.options.setdefault(BUDGET_OPTION, msgspec.Raw(b"%d" % budget_tokens))
@@ -291,7 +293,7 @@ class Enrolment:
             # A cancelled request stays open until its task runs again.
             is_current = self._tasks.get(attempt_id) is task
             if is_current and sampling.returns_token_data:
-                self._collect_tokens(attempt_id, chunk)
+                self._collect_tokens(attempt_id, chunk, sampling.is_text_completion)
             if is_current and engine.accept_chunk(attempt_id, chunk, get_time()):
                 self._host.update_engine(engine, engine.advance)
 
@@ -299,16 +301,18 @@ class Enrolment:
         headers = {"X-Request-Id": sampling.request_id, "traceparent": sampling.traceparent}
         body = encode_request(request, self._info, salt)
         try:
-            await self._client.stream_completion(body, deliver_chunk, headers)
+            await self._client.stream_completion(
+                body, deliver_chunk, headers, sampling.is_text_completion
+            )
         finally:
             # An unstreamed response is delivered in this task, which can have cancelled itself.
             if self._tasks.get(attempt_id) is not task:
                 raise asyncio.CancelledError
 
-    def _collect_tokens(self, attempt_id: int, chunk: Chunk) -> None:
+    def _collect_tokens(self, attempt_id: int, chunk: Chunk, is_text_completion: bool) -> None:
         tokens = self.engine.requests.by_attempt[attempt_id].attempt.output.tokens
         assert tokens is not None
-        tokens.add_chunk(chunk)
+        tokens.add_chunk(chunk, is_text_completion)
         if tokens.size_bytes > MAX_BUFFER_BYTES:
             raise ResponseTooLargeError
 

@@ -6,6 +6,7 @@ import msgspec
 
 from plas.engine.adapter.conversation import (
     Conversation,
+    InvalidPromptError,
     join_text,
     raise_as_invalid_prompt,
     split_messages,
@@ -57,17 +58,25 @@ def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) 
         if bytes(body.get("tool_choice", b"")) in (b'"auto"', b'"none"'):
             del body["tool_choice"]  # The server rejects any other value, which requires a tool.
         body.pop("parallel_tool_calls", None)
-    if "add_generation_prompt" not in body:  # Otherwise the client has set the server's options.
+    if is_text_completion := conversation.text_prompt is not None:
+        del body["messages"]
+        body["prompt"] = conversation.text_prompt
+    elif "add_generation_prompt" not in body:  # Otherwise the client has set the server's options.
         _continue_final_message(body, needs_string=info.kind == "sglang")
     if info.priority_sign:
         body["priority"] = info.priority_sign * request.rank
     if request.is_streamed:
         _request_running_usage(body, info)
-        if info.kind == "sglang" and body.pop("return_token_ids", None):  # It rejects that here.
+        is_sglang_chat = info.kind == "sglang" and not is_text_completion
+        if is_sglang_chat and body.pop("return_token_ids", None):  # It rejects that here.
             body |= {"return_input_ids_in_sglext": True, "return_output_ids_in_sglext": True}
     if info.kind == "vllm" and request.session_id:
         body["session_id"] = request.session_id
     if tenant_salt is not None:
+        if is_text_completion and info.needs_tenant_marker and info.kind != "llama.cpp":
+            raise InvalidPromptError(
+                "this server has no `cache_salt` to separate the tenants' text completions"
+            )
         isolate_prefix_cache(body, info, tenant_salt)
     return msgspec.json.encode(body)
 

@@ -149,12 +149,15 @@ class TokenCounter:
         self, conversation: Conversation, tenant_salt: str | None
     ) -> int | None:
         """Return None if the server has no route for this. Raises `ServerError`."""
+        if isinstance(prompt := conversation.text_prompt, list):
+            return len(prompt)
         request, client = Request(conversation, None, is_streamed=False), self._client
         body = encode_request(request, self._info, tenant_salt)
         try:
             if self._info.kind == "llama.cpp":  # Its `/tokenize` takes only text.
-                data = await client.fetch("/apply-template", body, TIMEOUT_S)
-                prompt = msgspec.json.decode(data, type=_RenderedPrompt).prompt
+                if prompt is None:
+                    data = await client.fetch("/apply-template", body, TIMEOUT_S)
+                    prompt = msgspec.json.decode(data, type=_RenderedPrompt).prompt
                 body = msgspec.json.encode({"content": prompt, "add_special": True})
             data = await client.fetch("/tokenize", body, TIMEOUT_S)
             result = msgspec.json.decode(data, type=_Tokens)

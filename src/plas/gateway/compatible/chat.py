@@ -195,7 +195,7 @@ class ChatRenderer(Renderer):
             call.created_unix_s,
             call.model or self._model,
             [choice := Choice(message, call.finish_reason)],
-            _build_usage(call, details),
+            build_usage(call, details),
             build_timing(call.timing),
         )
         if call.token_data:
@@ -206,11 +206,7 @@ class ChatRenderer(Renderer):
         return _encode(completion)
 
     def render_stream_start(self, call: Admitted | Call) -> bytes:
-        model = _encode(call.model or self._model)
-        self._chunk_start = (
-            b'data: {"id":%b,"object":"chat.completion.chunk","created":%d,"model":%b,"choices":'
-            % (_encode(f"chatcmpl-{call.call_id}"), call.created_unix_s, model)
-        )
+        self._set_chunk_start(call, "chatcmpl", b"chat.completion.chunk")
         # The OpenAI SDK counts the log probabilities of a first chunk twice.
         return self._render_chunk(b'{"role":"assistant","content":""}', has_output_tokens=False)
 
@@ -219,6 +215,13 @@ class ChatRenderer(Renderer):
 
     def render_stream_error(self, error: HttpError) -> bytes:
         return b"data: %b\n\n" % encode_openai_error(error)
+
+    def _set_chunk_start(self, call: Admitted | Call, id_prefix: str, object_name: bytes) -> None:
+        chunk_id, model = _encode(f"{id_prefix}-{call.call_id}"), _encode(call.model or self._model)
+        values = (chunk_id, object_name, call.created_unix_s, model)
+        self._chunk_start = (
+            b'data: {"id":%b,"object":"%b","created":%d,"model":%b,"choices":' % values
+        )
 
     def _render_tool_start(self, channel: int, tool_call_id: str, name: str) -> bytes:
         function = {"name": name, "arguments": ""}
@@ -243,15 +246,17 @@ class ChatRenderer(Renderer):
         return self._render_delta(channel, text)
 
     def _render_final_events(self, call: Call) -> bytes:
-        finish_reason = _encode(call.finish_reason)
         timing = b',"timing":%b' % _encode(build_timing(call.timing))
         if self._includes_usage:
-            events = self._render_chunk(b"{}", finish_reason)
-            usage = _encode(_build_usage(call, decode_details(call.details, call.cached_tokens)))
+            events = self._render_last_chunk(call.finish_reason, b"")
+            usage = _encode(build_usage(call, decode_details(call.details, call.cached_tokens)))
             events += b'%b[],"usage":%b%b}\n\n' % (self._chunk_start, usage, timing)
         else:
-            events = self._render_chunk(b"{}", finish_reason, timing)
+            events = self._render_last_chunk(call.finish_reason, timing)
         return events + b"data: [DONE]\n\n"
+
+    def _render_last_chunk(self, finish_reason: str | None, extra_fields: bytes) -> bytes:
+        return self._render_chunk(b"{}", _encode(finish_reason), extra_fields)
 
     def _render_chunk(
         self,
@@ -357,7 +362,7 @@ API = Api(
 )
 
 
-def _build_usage(call: Call, details: AnswerDetails) -> ChatUsage:
+def build_usage(call: Call, details: AnswerDetails) -> ChatUsage:
     return ChatUsage(
         call.prompt_tokens,
         call.output_tokens,

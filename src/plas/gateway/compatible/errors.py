@@ -7,7 +7,7 @@ import msgspec
 from plas.gateway.http.exchange import ErrorDetail, ErrorResponse, Exchange, HttpError, send_error
 
 MESSAGES_PATH = "/v1/messages"
-OPENAI_PATHS = ("/v1/chat/", "/v1/responses", "/v1/models")
+OPENAI_PATHS = ("/v1/chat/", "/v1/completions", "/v1/responses", "/v1/models")
 
 
 class OpenAiErrorDetail(ErrorDetail):

@@ -9,7 +9,7 @@ from plas.gateway.compatible.programs import SESSION_HEADERS, select_root
 from plas.gateway.compatible.responses_items import InputItem, append_item
 from plas.gateway.compatible.sender import CompletionSender
 from plas.gateway.http.exchange import HttpError
-from plas.gateway.identifiers import CHAT_PATH, RESPONSES_PATH, is_valid_id
+from plas.gateway.identifiers import CHAT_PATH, RESPONSES_PATH, TEXT_PATH, is_valid_id
 from plas.gateway.legacy.items import build_appender
 from plas.gateway.legacy.translations import CURRENT_VERSION, translate_completion
 from plas.gateway.prompts import encode_messages
@@ -23,6 +23,8 @@ _BOUNDARY = ChatMessage("boundary")
 
 def list_legacy_roots(sender: CompletionSender) -> Steps[set[str]]:
     """The result can include the present root."""
+    if sender.exchange.path == TEXT_PATH:  # No earlier release had this route.
+        return set()
     has_old_calls = sender.gateway.owners.slot_map.model_table.may_have_earlier_calls
     named_root = _find_version_1_program(sender) if has_old_calls else ""
     roots, path = {named_root} - {""}, sender.exchange.path
