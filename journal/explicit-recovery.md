@@ -33,7 +33,7 @@ suffices. We had expected to need a third phase that writes all maps before the 
 | `recovery_version` is in the slot map | It is in the store, in the column of the last restore | Position files of 0.4.0 carry that column's value, so they stay valid |
 | Gateways and hosts order owners by recovery version | The scheduler raises its epochs above those that they report | Generations and attempt IDs contain the epoch, and would all have needed the second number |
 | `min_map_version` is the only rule for maps | A store also stops if its slots differ without a resize that it has recorded | Released maps lack the minimum, and so does a recovery's map for a cell that it did not know. That cell would have deleted its programs |
-| A move continues if both stores have recorded the resize | Its source also unloads every outgoing program | A source from the middle of the resize has forgotten later exports |
+| A move continues if both stores have recorded the resize | Only its target must have, and a recovered source unloads every outgoing program | An earlier source has forgotten its exports, but has the only copy of the other programs |
 | The latest claim wins | Unless its recovery did not know the other claimant | A stale configuration would renew the claims of a backup |
 | A scheduler stops at an empty or restored store | It waits | Roles start in any order, also without a supervisor |
 | `plas init` sets a recovery version | It leaves 0 | After a mistaken `plas init` on an emptied store, any witness still stops the cell |
@@ -65,7 +65,7 @@ The command reads only its file, the stores that this lists, and local position 
   lacked. The store now takes a map only if it still has the version that the scheduler knows.
 - **Letting a restored source serve its outgoing programs.** In seed 399, it served one that the target
   had imported, and the new result was lost. The model of claims misses this, because its source serves nothing.
-- **Ending the moves of a damaged source** instead. That lost the programs that had not moved, and left the bug in a source whose rollback no witness had revealed yet.
+- **Ending the moves of a damaged source** instead. That lost the programs that had not moved, in seeds 8055 and 8065 even those whose slots were reassigned after the damage. It also left the bug in a source whose rollback no witness had revealed yet.
   Counting every idle cell as damaged would have lost programs of intact stores.
 - **Continuing every open move.** A restored target keeps its stale rows instead of the imported ones.
   `tests/admin/test_claims.py` shows that loss.

@@ -26,6 +26,7 @@ from tests.fault_simulation.fleet.event_loop import Process
 from tests.fault_simulation.test_recovery import (
     STATEFUL_ROLES,
     expect_results,
+    put_back,
     run_until_cells_have_stopped,
     select_results,
 )
@@ -101,6 +102,28 @@ def test_rolled_back_source_of_a_move_serves_no_outgoing_program(start_fleet, re
     expect_results(fleet, requests.result(), "new")
     expect_results(fleet, moved_results, "moved")
     expect_results(fleet, results)
+
+
+@pytest.mark.parametrize("is_marked", [False, True])
+@pytest.mark.parametrize("later_shard_count", [1, 2])
+def test_backup_of_a_source_supplies_the_programs_that_have_not_moved(
+    start_fleet, is_marked, later_shard_count
+):
+    fleet = start_fleet(1, SeparateRolesFleet)
+    results, backup_path = fleet.run_calls(), fleet.back_up(0)
+    fleet.resize(1, later_shard_count)
+    interrupt_resize(fleet, [0, 1], "_finish_resize")
+    outgoing_ids = list(select_results(results, fleet.read_slot_map(0), 1))
+    moved_results = fleet.run_calls("moved", outgoing_ids[::2])
+    fleet.stop(0, STATEFUL_ROLES)
+    put_back(fleet, 0, backup_path, is_marked)
+    fleet.start(0, ["store"])
+    fleet.recover(Loss.RESTORE if is_marked else Loss.ANY)
+    new_results = fleet.expect_new_results()
+    fleet.run_command(resize_fleet(fleet.config))
+    expect_results(fleet, results)
+    expect_results(fleet, moved_results, "moved")
+    expect_results(fleet, new_results, "new")
 
 
 @pytest.mark.parametrize("early_count", [1, 3, 4])

@@ -62,7 +62,7 @@ def fit_slot_map(slot_maps: Mapping[int, SlotMap], base: SlotMap, heirs: Sequenc
         if claims := _list_claims(slot_maps, start):
             winner = _choose_winner({cell: slot_maps[cell] for cell in claims})
             source, target = _choose_owners(slot_maps, claims, winner)
-            for cell, _ in set(claims[winner]) - {source, target}:
+            for cell in {cell for cell, _ in claims[winner]} - {source[0], target[0]}:
                 if not _has_recorded_resize(slot_maps.get(cell), slot_maps[winner]):
                     fit.cancelled_counts[cell] += end - start
             for cell in claims.keys() - {source[0], target[0]}:
@@ -107,18 +107,22 @@ def _choose_winner(claimed_maps: Mapping[int, SlotMap]) -> int:
 def _choose_owners(
     slot_maps: Mapping[int, SlotMap], claims: dict[int, Owners], winner: int
 ) -> Owners:
-    """A move continues only if both stores have recorded its resize.
+    """A move continues if its target has recorded the resize and its source cell has the slot.
 
-    An earlier target can have stale programs, which it would keep instead of the imported ones.
+    An earlier target can have stale programs, which it would keep instead of the imported ones. An
+    earlier source is harmless: see `SlotGuard.may_serve`.
     """
     source, target = owners = claims[winner]
     if source == target:
         return owners
-    target_map = slot_maps.get(target[0])
-    if claims.get(target[0]) != owners or not _has_recorded_resize(target_map, slot_maps[winner]):
+    # An interrupted recovery can have changed the source's shard in only one of the two maps.
+    known_source, known_target = claims.get(target[0], (source, source))
+    is_same_move = (known_source[0], known_target) == (source[0], target)
+    if not (is_same_move and _has_recorded_resize(slot_maps.get(target[0]), slot_maps[winner])):
         return source, source
-    has_source = _has_recorded_resize(slot_maps.get(source[0]), slot_maps[winner])
-    return owners if has_source and source in claims.get(source[0], ()) else (target, target)
+    shards = [shard for shard in claims.get(source[0], ()) if shard[0] == source[0]]
+    # A backup can have the slot in another shard of its cell.
+    return owners if source in shards else (next(iter(shards), target), target)
 
 
 def _has_recorded_resize(slot_map: SlotMap | None, moving_map: SlotMap) -> bool:
