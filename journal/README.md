@@ -1,0 +1,102 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes
+the code of its time; [docs/design.md](../docs/design.md) describes today's. [experiments/](experiments/) has the scripts that entries cite.
+
+## Scheduling
+
+- [attained-service](attained-service.md): priority by attained service instead of call counts.
+- [admission](admission.md): one admission controller, and the promotion threshold.
+- [weighted-slots](weighted-slots.md): the progress bound for calls of any size.
+- [fair-promotion](fair-promotion.md): the first proved bound, whose rules for engines remain.
+- [takeover-clocks](takeover-clocks.md): how a call's wait survives a takeover.
+- [tiered-cache](tiered-cache.md): placement with contexts in host memory.
+- [scheduling](scheduling.md): the first default policy (replaced).
+- [progress-bound](progress-bound.md): the bound when admitted programs grow (replaced).
+- [growth-forecast](growth-forecast.md): forecasts of that growth for admission (replaced).
+
+## Shards and models
+
+- [shard-protocol](shard-protocol.md): commits, replies and fencing.
+- [shard-records](shard-records.md): what a shard remembers of abandoned calls, prompt text and usage.
+- [call-index](call-index.md): one way to find an inferred program's call again.
+- [late-changes](late-changes.md): changes that arrive after their resubmission.
+- [one-client](one-client.md): limits on what one client can cost the others.
+- [retention-clock](retention-clock.md): retention that omits outages.
+- [resizing](resizing.md): moving hash slots in a running fleet.
+- [one-owner](one-owner.md): one owner per program, a pool per model, and the migration to them.
+- [several-models](several-models.md): the model table.
+- [variants](variants.md): LoRA adapters as variants of a model.
+
+## Gateway
+
+- [gateway-programs](gateway-programs.md): inferring the programs of stock clients.
+- [request-hash](request-hash.md): recognizing a repeat by its bytes, not by its translation.
+- [gateway-translation](gateway-translation.md): forwarding, translating or rejecting each field.
+- [gateway-prompt-fidelity](gateway-prompt-fidelity.md): the same prompt as on the server's own route.
+- [gateway-delivery](gateway-delivery.md): late errors and long waits.
+- [stored-responses](stored-responses.md): retrieving and deleting one response.
+- [token-data](token-data.md): log probabilities and token IDs.
+- [gateway-prompts](gateway-prompts.md): skipping the repeated part of a prompt.
+- [gateway-keyed-hash](gateway-keyed-hash.md): prompt keys that a client cannot make collide.
+- [gateway-limits](gateway-limits.md): bounded memory, and proxies.
+
+## Engines and real servers
+
+- [engine-host](engine-host.md): 500 simulated engines on one core.
+- [fleet-servers](fleet-servers.md): the balancer, and engines that shards share.
+- [real-servers](real-servers.md): grants and leases on servers that obey neither.
+- [stock-engines](stock-engines.md): scheduling in front of a stock server.
+- [server-answers](server-answers.md): returning the server's own answer.
+- [server-estimates](server-estimates.md): measuring a server's speed and slots.
+- [server-health](server-health.md): whether the request or the server caused a failure.
+- [suspicion](suspicion.md): a suspected server keeps its open requests.
+- [server-discovery](server-discovery.md): finding servers by DNS or by a label selector.
+- [vllm-plugin](vllm-plugin.md): a scheduler plugin (removed), and vLLM without a GPU.
+
+## Store
+
+- [store-log](store-log.md): the append-only log.
+- [store-failover](store-failover.md): failover of the replicated store.
+- [store-slow-members](store-slow-members.md): slow members, and a simulation of the election.
+- [external-standbys](external-standbys.md): proving replication on an external PostgreSQL.
+- [zeroed-data](zeroed-data.md): zeros that pass PostgreSQL's checks.
+- [explicit-recovery](explicit-recovery.md): `plas init` and `plas recover`.
+- [store-migrations](store-migrations.md): schema migrations, rollbacks and backups.
+- [copies-and-upgrades](copies-and-upgrades.md): what a copy, a resize or an upgrade invalidates.
+- [store](store.md): the two back ends, with the first schema (replaced).
+
+## Throughput and latency
+
+- [throughput](throughput.md): the first runs at 20,000 calls per second.
+- [gateway-call-path](gateway-call-path.md): the gateway's CPU time per call.
+- [commit-interval](commit-interval.md): the spacing of commits.
+- [commit-path](commit-path.md): a shorter commit path.
+- [commit-pipeline](commit-pipeline.md): pipelined commits.
+- [store-writes](store-writes.md): bytes per call, and overlapping commits in PostgreSQL.
+- [deferred-archive](deferred-archive.md): the latency that archived prompts add.
+- [volatile-prompts](volatile-prompts.md): prompts that are not stored.
+- [wakeup-pacing](wakeup-pacing.md): pacing the event loop's wakeups.
+- [call-path-cost](call-path-cost.md): the CPU cost of the fixes in 0.4.0.
+- [scale-out](scale-out.md): runs on many machines.
+
+## Operations
+
+- [local-cluster](local-cluster.md): the supervisor of `plas up`.
+- [watched-configuration](watched-configuration.md): reloading when a file changes.
+- [slow-links](slow-links.md): gateways and engine hosts with a slow link.
+- [monitoring](monitoring.md): health, metrics and the dashboard.
+- [partial-figures](partial-figures.md): dashboard figures that are complete or marked as partial.
+
+## Tests and measurements
+
+- [promises](promises.md): checking the promises from outside.
+- [fleet-simulation](fleet-simulation.md): whole fleets under seeded faults.
+- [independent-review](independent-review.md): reviews by models that wrote none of the code.
+- [check-strictness](check-strictness.md): checks that were changed after they had failed.
+- [external-assumptions](external-assumptions.md): assumptions about other systems.
+- [simulator](simulator.md): `plas simulate`.
+- [planning](planning.md): the search for a fleet's size.
+- [baselines](baselines.md): the baseline policies and their settings.
+- [peer-benchmarks](peer-benchmarks.md): live runs of other routers.
+- [first-version](first-version.md): the first commit that ran end to end.
