@@ -116,9 +116,9 @@ def test_outputs_of_preempted_calls_do_not_shrink_the_batch_of_promoted_ones():
     assert max(result.first_token_s for result in driver.results.values()) < 20
 
 
-def test_engine_counts_the_waiting_calls_that_are_promoted():
+def test_promoted_calls_wait_for_a_free_slot():
     driver = EngineDriver(max_num_seqs=1)
     for overdue_in_s in (5.0, 5.0, 5.0, None):
         driver.submit(0, 1000, 1000, priority=Priority(overdue_in_s=overdue_in_s))
     driver.run(until_s=0.3)
-    assert driver.engine.scheduler.count_promoted_waiting() == 2
+    assert sum(sequence.rank[0] < 0 for sequence in driver.engine.scheduler.waiting) == 2

@@ -336,8 +336,6 @@ class EngineStatus(Report):
     """Cache tokens of the running calls over their context tokens: below 1 if they share."""
     evicted_programs: list[tuple[str, str]] = []
     """Tenant and ID of each program that has lost its last context since the previous status."""
-    promoted_count: int = 0
-    """The part of `waiting_count` that is promoted."""
     spec: EngineSpec | None = None
     """Replaces the engine's specification after a measurement of a real server has changed it."""
     blocked_s: float = 0.0

@@ -274,9 +274,6 @@ class ServerEngine:
             ):
                 self.reports.append(attempt.build_progress(now))
 
-    def count_attempts(self) -> int:
-        return len(self._attempts)
-
     def snapshot_attempts(self, now: float) -> list[Progress]:
         self._status_reporter.forget_reports()
         self._report_status()

@@ -8,7 +8,6 @@ import msgspec
 from plas.engine.adapter.attempt import Attempt
 from plas.engine.adapter.moves import count_excluded_attempts, list_excluded_tenants
 from plas.engine.adapter.open_requests import OpenRequests
-from plas.policy.batching import PROMOTED_LEVEL
 from plas.protocol.engines import EngineSpec, EngineStatus
 
 UNSHARED_RATIO_TOLERANCE = 0.1
@@ -32,7 +31,6 @@ class StatusReporter:
         """Return the status if it has changed. A change is urgent if placement depends on it."""
         requests, spec, previous = self._requests, self._spec, self._previous
         status = EngineStatus(spec.engine, 0, len(requests.by_attempt), len(waiting))
-        status.promoted_count = sum(item.scheduling.level == PROMOTED_LEVEL for item in waiting)
         status.blocked_s = self.blocked_s
         if tenants := list_excluded_tenants(requests):
             status.excluded_tenants = tuple(sorted(tenants))

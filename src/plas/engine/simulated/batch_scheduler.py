@@ -1,7 +1,7 @@
 """Continuous batching: which sequences hold cache, and what the next steps compute."""
 
 import math
-from bisect import bisect_left, insort
+from bisect import insort
 from collections.abc import Callable
 from operator import attrgetter
 
@@ -74,9 +74,6 @@ class BatchScheduler:
             if sequence in queue:
                 queue.remove(sequence)
                 insort(queue, sequence, key=_get_rank)
-
-    def count_promoted_waiting(self) -> int:
-        return bisect_left(self.waiting, (0,), key=_get_rank)
 
     def plan_steps(self, now: float) -> int:
         """Fill the batch. Return for how many steps it stays the same, or 0 if it is empty."""

@@ -403,7 +403,6 @@ class SimulatedEngine:
             len(scheduler.waiting),
             scheduler.cache.pinned_tokens / running_tokens if running_tokens else 1.0,
             scheduler.evicted_owners,
-            scheduler.count_promoted_waiting() if scheduler.waiting else 0,
         )
         scheduler.evicted_owners = []
         self.reports.append(status)
