@@ -1,7 +1,8 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes
-the code of its time; [docs/design.md](../docs/design.md) describes today's. [experiments/](experiments/) has the scripts that entries cite.
+the code of its time; [docs/design.md](../docs/design.md) describes today's.
+[experiments/](experiments/) has the scripts that entries cite, and [bugs/](bugs/) the causes of fixed bugs.
 
 ## Scheduling
 

@@ -10,7 +10,7 @@ A model that wrote none of these changes compared each with its promise.
 | A tool result may move to another program | Equals the promise in agents.md: the earlier program must hold an answer to that very prompt without a tool call, which ends it |
 | A wait of the threshold excuses a retry, and tokens of a paused or cut-off host do not count | Equals the Rerun promise, which gained that cause after the failure. No scheduler has received those tokens |
 | Ledger times of several machines are aligned | The offsets come from round trips alone, and the tolerance stays 0 |
-| The search for expired text waited for the log's lifetime, and `stock_clients` keeps 4 s of log | `test_deleted_text.py` searches at once, with the default log. SQLite backups pass. The store's log is an expected failure: it keeps a program's text for about 20 minutes, as store.md says. Only a tenant's deletion [purges it](bug-deleted-tenant-text-stays-in-log.md) |
+| The search for expired text waited for the log's lifetime, and `stock_clients` keeps 4 s of log | `test_deleted_text.py` searches at once, with the default log. SQLite backups pass. The store's log is an expected failure: it keeps a program's text for about 20 minutes, as store.md says. Only a tenant's deletion [purges it](bugs/deleted-tenant-text-stays-in-log.md) |
 | The growth tests ran only with a threshold of 120 s | `test_growth_with_defaults.py` runs most of their loads with the defaults |
 
 ## Growth with the default settings

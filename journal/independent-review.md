@@ -119,7 +119,7 @@ primaries, 30 s for `store-slow-disk` and 75 s for `store-slow-restart`.
 | G1 | A request for a prompt waited for a commit while its 10 s ran, so a stalled store cancelled the calls of connected clients. It was found by reading, and reproduced in a shard, but not in a live cluster | Fixed, with a test |
 | G2 | F6c remains: resubmitting a Messages call of 0.1.0 with `is_error` gets 422 | **Open.** Matching it needs 0.1.0's translation |
 | G3 | The 1,200 s of `progress_bound` had become too short to expose a wait beyond the new bound | The load lasts twice as long |
-| G4 | SIGHUP ends a node that is still importing its modules | [Fixed](bug-sighup-kills-starting-node.md). `fleet` no longer ignores the signal |
+| G4 | SIGHUP ends a node that is still importing its modules | [Fixed](bugs/sighup-kills-starting-node.md). `fleet` no longer ignores the signal |
 
 Three kinds of report in the first pass broke no promise. The first two checks were corrected after they had failed.
 
