@@ -97,6 +97,22 @@ def test_takeover_does_not_extend_the_wait_for_a_larger_engine(absent_host):
     assert harness.get_call("c0").status == "failed"
 
 
+@pytest.mark.parametrize("takeover_interval_s", [10, 110])
+def test_takeover_keeps_the_longest_context_of_a_variant(build_harness, takeover_interval_s):
+    harness = build_harness(spec_fields={"context_tokens": 32_000, "variants": ("sql",)})
+    host = harness.add_host(context_tokens=64_000, variants=("sql",))
+    harness.advance(1, harness.host, host)
+    host.report(EngineFailed(0))
+    harness.submit("c0", model_name="sql")
+    for _ in range(3):
+        harness.advance(takeover_interval_s, harness.host)
+        harness.restart()
+        harness.advance(1, harness.host)
+        assert harness.get_call("c0").status != "failed"
+        harness.host.complete_next(**OVERFLOW)
+    assert harness.get_call("c0").status == ("waiting" if takeover_interval_s == 10 else "failed")
+
+
 def test_engine_that_fails_before_its_first_tick_is_remembered(build_harness):
     harness = build_harness(spec_fields={"context_tokens": 32_000})
     harness.add_host(context_tokens=64_000).report(EngineFailed(0))

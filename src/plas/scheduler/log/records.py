@@ -287,6 +287,8 @@ class PoolRecord(Record):
     """The latest further names that the model's servers have listed."""
     unloaded_variants: tuple[str, ...] = ()
     """Those of `variants` whose calls no longer wait for a server."""
+    variant_contexts: tuple[tuple[int, float | None], ...] = ()
+    """For each of `variants`, the `context_tokens` and `context_lost_at` of its engines."""
 
 
 class ShardRecord(Record):

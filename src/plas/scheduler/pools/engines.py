@@ -1,6 +1,7 @@
 """The engines of one model that a shard can use, and the longest context among them."""
 
 from collections.abc import Iterable
+from typing import Self
 
 from plas.protocol.balancing import ModelSummary
 from plas.protocol.engines import SIMULATED_MODEL
@@ -24,6 +25,14 @@ class RecentMaximum:
         self._samples: list[tuple[int, float]] = []
         """Values in descending order, each with the last time at which it was recorded."""
 
+    @classmethod
+    def restore(cls, window_s: float, value: int, superseded_at: float | None, now: float) -> Self:
+        """`value` and `superseded_at` are the result of `build_record`."""
+        recent = cls(window_s)
+        recent.record_value(value, min(superseded_at or now, now))
+        recent.record_value(0, now)
+        return recent
+
     def record_value(self, value: int, now: float) -> None:
         samples = [s for s in self._samples if s[0] > value and now - s[1] < self.window_s]
         self._samples = [*samples, (value, now)]
@@ -31,9 +40,9 @@ class RecentMaximum:
     def get_maximum(self) -> int:
         return self._samples[0][0] if self._samples else 0
 
-    def get_superseded_time(self) -> float | None:
-        """Return when the maximum was last recorded, or None if it is the latest value."""
-        return self._samples[0][1] if len(self._samples) > 1 else None
+    def build_record(self) -> tuple[int, float | None]:
+        """Return the maximum, and when it was last recorded unless it is the latest value."""
+        return self.get_maximum(), self._samples[0][1] if len(self._samples) > 1 else None
 
 
 class PoolEngines:
@@ -45,12 +54,15 @@ class PoolEngines:
         self.fleet = ModelSummary()
         self.variants = PoolVariants(record, time_scale, now)
         self.had_servers = record.had_servers
-        self.context_tokens = RecentMaximum(RESTART_TIMEOUT_S * time_scale)
-        seen_at = min(record.context_lost_at or now, now)
-        self.context_tokens.record_value(record.context_tokens, seen_at)
-        self.context_tokens.record_value(0, now)
-        self._variant_contexts: dict[str, RecentMaximum] = {}
-        """Like `context_tokens`, for the engines that list each name. They are not logged."""
+        window_s = RESTART_TIMEOUT_S * time_scale
+        self.context_tokens = RecentMaximum.restore(
+            window_s, record.context_tokens, record.context_lost_at, now
+        )
+        self._variant_contexts = {
+            name: RecentMaximum.restore(window_s, *context, now)
+            for name, context in zip(record.variants, record.variant_contexts, strict=False)
+        }
+        """Like `context_tokens`, for the engines that list each name."""
         self._is_model_simulated = record.model in ("", SIMULATED_MODEL)
         self._borrowing_since = self._summarized_at = now
         self._time_scale = time_scale
@@ -106,6 +118,11 @@ class PoolEngines:
         recent = self._variant_contexts.get(variant) if variant else self.context_tokens
         other_tokens = min(recent.get_maximum() if recent else 0, self._limits.context_tokens)
         return self.find_max_context_tokens(variant) <= min_context_tokens < other_tokens
+
+    def list_variant_contexts(self) -> tuple[tuple[int, float | None], ...]:
+        """Return the `PoolRecord.variant_contexts`."""
+        contexts = map(self._variant_contexts.get, self.variants.logged_names)
+        return tuple(recent.build_record() if recent else (0, None) for recent in contexts)
 
     def record_engines(self, now: float) -> None:
         """Remember the variants and the longest context of the current engines."""

@@ -73,15 +73,14 @@ class ModelPool:
         )
 
     def build_record(self) -> PoolRecord:
-        context_tokens = self.engines.context_tokens
         return PoolRecord(
             self.model,
             self.usage.origin,
             self.engines.had_servers,
-            context_tokens.get_maximum(),
-            context_tokens.get_superseded_time(),
+            *self.engines.context_tokens.build_record(),
             self.engines.variants.logged_names,
             self.engines.variants.unloaded_names,
+            self.engines.list_variant_contexts(),
         )
 
     def expects_service(self, now: float) -> bool:
