@@ -24,6 +24,7 @@ class ScriptedScheduler:
         self._loop = loop
         self._requests = queue.Queue()
         self.connections = set()
+        self.last_ping = None
         self._epoch = 0
         self._server = loop.run(
             rpc.serve(
@@ -76,6 +77,7 @@ class ScriptedScheduler:
     def _receive_messages(self, connection, messages):
         for message in messages:
             if isinstance(message, Ping):
+                self.last_ping = message
                 connection.send(self._build_announcement())
             else:
                 self._requests.put(message)

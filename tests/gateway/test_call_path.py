@@ -180,6 +180,16 @@ def test_drain_ends_long_polls_and_lets_completions_finish(scripted):
     assert scripted.serving.result(TIMEOUT_S) is None
 
 
+def test_draining_gateway_does_not_advance_retention(scripted):
+    completion = scripted.send("POST", CHAT, BODY)
+    submit = scripted.owner.receive(calls.Submit)
+    assert scripted.owner.last_ping.is_gateway
+    scripted.start_drain()
+    wait_until(lambda: not scripted.owner.last_ping.is_gateway)
+    scripted.owner.send_call(submit)
+    assert completion.read_json()[0] == 200
+
+
 def test_drain_answers_503_after_its_timeout(start_scripted):
     scripted = start_scripted(gateway=GatewaySettings(drain_timeout_s=0.05))
     request = scripted.send("POST", CHAT, BODY)

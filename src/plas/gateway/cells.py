@@ -58,6 +58,7 @@ class CellLinks:
         self.own_cell = own_cell
         """The first remaining cell, once a resize has removed the configured one."""
         self._own_role = own_role
+        self._accepts_requests = own_role == "gateway"
         self._slot_maps = slot_maps
         self._map_request = MapRequest()
         self._has_joined = own_cell in slot_maps.current.cells
@@ -73,6 +74,12 @@ class CellLinks:
             link.task = asyncio.create_task(link.directory.run_remote())
         link.is_recently_used = True
         return link
+
+    def report_drain(self) -> None:
+        """No client can fetch a result here any more, so retention must not count this gateway."""
+        self._accepts_requests = False
+        for link in self._links.values():
+            link.directory.is_gateway = False
 
     def iterate_operations(self) -> Iterator[Operation]:
         for link in self._links.values():
@@ -134,7 +141,7 @@ class CellLinks:
                 self._map_request,
             ),
         )
-        link.directory.is_gateway = self._own_role == "gateway"
+        link.directory.is_gateway = self._accepts_requests
         return link
 
     async def _find_map(self) -> None:

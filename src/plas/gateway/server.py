@@ -146,6 +146,7 @@ async def _drain(gateway: Gateway, drain_requested: asyncio.Event) -> None:
     timeout_s = gateway.config.gateway.drain_timeout_s
     server, handover_s, elapsed_s = gateway.server, min(HANDOVER_TIMEOUT_S, timeout_s), 0.0
     server.stop_accepting()
+    owners.cells.report_drain()
     while (
         owners.pending_count
         or (elapsed_s < handover_s and server.has_open_request())
