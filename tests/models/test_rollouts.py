@@ -110,6 +110,33 @@ def test_follow_up_with_a_copied_prompt_keeps_the_model_of_its_response(fleet, c
     assert fleet.count_requests() == {"large": 1, "small": 2}
 
 
+@pytest.mark.parametrize("earlier_copy_count", [0, 1])
+@pytest.mark.parametrize("cause", ["instructions", "successor", "fork"])
+def test_follow_up_with_a_copied_prompt_follows_a_retired_alias(fleet, cause, earlier_copy_count):
+    def create_response(call_id, **fields):
+        body = {"input": call_id, "max_output_tokens": 20} | fields
+        # A reply without a call of an offered tool ends the program.
+        body["tools"] = [{"type": "function", "name": "run", "parameters": {}}] * (
+            cause == "successor"
+        )
+        if cause == "instructions":
+            body["instructions"] = f"Answer {call_id}."
+        headers = {"X-Call-Id": call_id, "X-Session-Id": call_id if cause == "fork" else "s"}
+        response = fleet.http.post("/v1/responses", json=body, headers=headers)
+        return response.raise_for_status().json()
+
+    # With only one served model, every request without `model` would select it.
+    fleet.start(f"{ALIASES}[models.unused]", names=[], options=["--engines=3"])
+    parent = create_response("first", model="agent")
+    for index in range(earlier_copy_count):
+        parent = create_response(f"copy-{index}", previous_response_id=parent["id"])
+    assert parent["model"] == "large"
+    assert fleet.reload(f"{RETIRED}\n[models.unused]").returncode == 0
+    response = create_response("child", previous_response_id=parent["id"])
+    assert response["model"] == "small"
+    assert create_response("child", previous_response_id=parent["id"]) == response
+
+
 @pytest.mark.parametrize("instructions", [None, "Be brief."])
 def test_resubmitted_response_outlives_its_parents_text_under_a_moved_alias(fleet, instructions):
     def create_response(**fields):

@@ -435,6 +435,8 @@ class PromptPart(msgspec.Struct, array_like=True, gc=False):
 
 class Prompt(Reply):
     parts: list[PromptPart]
+    model_name: str = ""
+    """For a final call, the `Submit.model_name` under which any program continues it."""
 
 
 class TokenCount(Reply):

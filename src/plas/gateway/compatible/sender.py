@@ -39,8 +39,6 @@ class CompletionSender(CallSender):
     identity: RequestIdentity
     """`set_identity` sets this and the next attribute."""
     is_inferred: bool
-    parent_model_name = ""
-    """The model or variant that has answered the parent. `read_parent_prompt` sets it."""
 
     def __init__(self, gateway: Gateway, exchange: Exchange, api: Api) -> None:
         tenant, headers = gateway.authenticator.get_tenant(exchange), exchange.headers
@@ -130,7 +128,6 @@ class CompletionSender(CallSender):
         )
         if isinstance(state, calls.Error):
             return state
-        self.parent_model_name = state.call.model
         read = calls.GetPrompt(0, 0, *ids, name)
         prompt: calls.Prompt | calls.Error = yield partial(start_read, read)
         return prompt

@@ -204,9 +204,7 @@ class Submission(CompletionSender):
         if isinstance(prompt, Error):
             raise self.convert_error(prompt)
         # The copy has no `parent`, from which a shard would take the model.
-        models = self.gateway.owners.slot_map.model_table.models
-        if not any(item.is_retired and item.name == self.parent_model_name for item in models):
-            self.model_name = self.model_name or self.parent_model_name
+        self.model_name = self.model_name or prompt.model_name
         call = parent.copy_prompt(prompt.parts)
         whole = self.gateway.prompts.build_submit(self.tenant, "", "", call, is_incremental=False)
         return replace(submit, **_get_prompt_fields(whole))

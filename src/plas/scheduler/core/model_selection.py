@@ -37,6 +37,19 @@ def select_variant(pool: ModelPool, program: Program, request: Submit, now: floa
     return name
 
 
+def select_follow_up_name(pools: ModelPools, program: Program, origin: CallSummary) -> str:
+    """Return the name for a call without one that has a copy of the prompt of `origin`.
+
+    It is an alias if possible, so that the call's own follow-ups outlast a retirement too.
+    """
+    if origin.variant or (pool := _find_follow_up_pool(pools, program, origin)) is None:
+        return origin.variant or origin.model
+    for name in filter(None, _iterate_names(program, origin)):
+        if pools.resolve_name(name) is pool is _find_named_pool(pools, program, name):
+            return name
+    return pool.model
+
+
 def build_model_error(pools: ModelPools, name: str) -> RequestError:
     problem = f"the model {name!r} does not exist" if name else "the request has no `model`"
     models = ", ".join(repr(pool.model) for pool in pools.list_served())
@@ -123,6 +136,12 @@ def _find_pool(pools: ModelPools, program: Program, request: Submit) -> ModelPoo
         return pool
     if (origin := _find_origin(program, request)) is None:
         return pools.resolve_name("")
+    return _find_follow_up_pool(pools, program, origin)
+
+
+def _find_follow_up_pool(
+    pools: ModelPools, program: Program, origin: CallRecord | CallSummary
+) -> ModelPool | None:
     names = _iterate_names(program, origin)
     successors = (_find_named_pool(pools, program, name) for name in names)
     return pools.get_served(origin.model) or next(filter(None, successors), None)
@@ -150,7 +169,7 @@ def _iterate_calls(program: Program, model: str) -> Iterator[CallRecord | CallSu
 
 
 def _iterate_names(program: Program, origin: CallRecord | CallSummary) -> Iterator[str]:
-    """Yield the names under which a call without one continues `origin`, whose model is retired.
+    """Yield the names under which a call without one can continue `origin`.
 
     They exclude those of the program's calls to other models, such as side calls.
     """

@@ -320,7 +320,10 @@ class RequestHandler:
             if parts is None:
                 error = submission.build_dropped_prompt_error(request.call_id)
                 return error.build_reply(request.request_id)
-            return calls.Prompt(request.request_id, parts)
+            if isinstance(call, OpenCall):
+                return calls.Prompt(request.request_id, parts)
+            model_name = model_selection.select_follow_up_name(self._pools, program, call)
+            return calls.Prompt(request.request_id, parts, model_name)
 
         def report_loss(now: float) -> None:
             error = build_loss_error(request.request_id)
