@@ -30,6 +30,9 @@ def get_server_url(pod: Pod, port: int) -> str | None:
 async def load_credentials() -> client.Configuration:
     """Use the file that `$KUBECONFIG` names, or else the pod's service account."""
     configuration = client.Configuration()
+    # Python 3.13 also demands X.509 extensions that kubectl does not, and that many clusters'
+    # certificates lack. The chain and the host name are verified either way.
+    configuration.disable_strict_ssl_verification = True
     try:
         if "KUBECONFIG" in os.environ:
             await config.load_kube_config(client_configuration=configuration)
