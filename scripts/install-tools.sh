@@ -2,7 +2,7 @@
 # Installs the programs that the tests run: scripts/install-tools.sh DIRECTORY
 #
 # The servers come from conda-forge if micromamba, mamba or conda is on PATH.
-# Otherwise they come from Debian, and the llama.cpp test is skipped.
+# Otherwise they come from Debian, and the tests of llama.cpp and of the Helm chart are skipped.
 set -eu
 mkdir -p "$1"
 tools=$(cd "$1" && pwd)
@@ -45,7 +45,7 @@ if [ -n "$conda" ]; then
     mkdir -p "$tools/conda-meta"
     touch "$tools/conda-meta/history"
     "$conda" install --yes --quiet --prefix "$tools" --override-channels --channel conda-forge \
-        "postgresql=18" etcd "llama.cpp=*=cpu*" nginx prometheus
+        "postgresql=18" etcd "llama.cpp=*=cpu*" nginx prometheus kubernetes-helm
 else
     mkdir -p "$tools/bin"
     ln -sf "$(find /usr/lib/postgresql -mindepth 2 -maxdepth 2 -name bin | sort -V | tail -n 1)"/* "$tools/bin"

@@ -1,0 +1,138 @@
+{{/* Each template takes a dict with `root`, `role` and `cell`. */}}
+
+{{- define "plas.name" -}}
+{{ .root.Release.Name }}-{{ .role }}-{{ .cell }}
+{{- end }}
+
+{{/* The DNS name of the pod of a StatefulSet that has the dict's `index`. */}}
+{{- define "plas.host" -}}
+{{ include "plas.name" . }}-{{ .index }}.{{ include "plas.name" . }}.{{ .root.Release.Namespace }}.svc.{{ .root.Values.clusterDomain }}
+{{- end }}
+
+{{- define "plas.labels" -}}
+app.kubernetes.io/name: plas
+app.kubernetes.io/instance: {{ .root.Release.Name | quote }}
+app.kubernetes.io/component: {{ .role }}
+{{- if hasKey . "cell" }}
+plas-cell: {{ .cell | quote }}
+{{- end }}
+{{- end }}
+
+{{/* A pod's spec, up to the keys that all containers share. `hasData` mounts /data. */}}
+{{- define "plas.podSpec" -}}
+{{- $values := .root.Values -}}
+automountServiceAccountToken: {{ and (eq .role "engine") (ne $values.servers.selector "") }}
+enableServiceLinks: false
+imagePullSecrets: {{ toJson $values.image.pullSecrets }}
+nodeSelector: {{ toJson $values.nodeSelector }}
+tolerations: {{ toJson $values.tolerations }}
+securityContext:
+  runAsNonRoot: true
+  fsGroup: 10001
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: {type: RuntimeDefault}
+topologySpreadConstraints:
+  {{- range list "topology.kubernetes.io/zone" "kubernetes.io/hostname" }}
+  - topologyKey: {{ . }}
+    maxSkew: 1
+    whenUnsatisfiable: ScheduleAnyway
+    labelSelector:
+      matchLabels: {{- include "plas.labels" $ | nindent 8 }}
+  {{- end }}
+volumes:
+  - {name: config, secret: {secretName: {{ .root.Release.Name }}-config}}
+  - {name: temporary, emptyDir: {}}
+  {{- with $values.tls.secretName }}
+  - {name: tls, secret: {secretName: {{ quote . }}, defaultMode: 288}}
+  {{- end }}
+  {{- if and .hasData (not $values.persistence.enabled) }}
+  - {name: data, emptyDir: {}}
+  {{- end }}
+containers:
+  - name: {{ .role }}
+    image: {{ printf "%s:%s" $values.image.repository (default .root.Chart.AppVersion $values.image.tag | toString) | quote }}
+    imagePullPolicy: {{ $values.image.pullPolicy }}
+    securityContext:
+      allowPrivilegeEscalation: false
+      readOnlyRootFilesystem: true
+      capabilities: {drop: [ALL]}
+    volumeMounts:
+      - {name: config, mountPath: /etc/plas, readOnly: true}
+      - {name: temporary, mountPath: /tmp}
+      {{- if $values.tls.secretName }}
+      - {name: tls, mountPath: /etc/plas-tls, readOnly: true}
+      {{- end }}
+      {{- if .hasData }}
+      - {name: data, mountPath: /data}
+      {{- end }}
+{{- end }}
+
+{{- define "plas.podIndexVariable" -}}
+name: POD_INDEX
+valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}
+{{- end }}
+
+{{/* `size` is that of each pod's volume. */}}
+{{- define "plas.volumeClaimTemplates" -}}
+{{- if .root.Values.persistence.enabled -}}
+volumeClaimTemplates:
+  - metadata: {name: data}
+    spec:
+      accessModes: [ReadWriteOnce]
+      {{- with .root.Values.persistence.storageClassName }}
+      storageClassName: {{ quote . }}
+      {{- end }}
+      resources: {requests: {storage: {{ quote .size }}}}
+{{- end }}
+{{- end }}
+
+{{/* Pods must reach each other in order to become ready. */}}
+{{- define "plas.headlessService" -}}
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ include "plas.name" . }}
+  labels: {{- include "plas.labels" . | nindent 4 }}
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {{- include "plas.labels" . | nindent 4 }}
+{{- end }}
+
+{{- define "plas.disruptionBudget" -}}
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ include "plas.name" . }}
+  labels: {{- include "plas.labels" . | nindent 4 }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {{- include "plas.labels" . | nindent 6 }}
+{{- end }}
+
+{{/* A StatefulSet if `hasData`, or else a Deployment, up to the keys of its spec that all roles share. */}}
+{{- define "plas.workload" -}}
+{{ include "plas.disruptionBudget" . }}
+---
+{{- if .hasData }}
+{{ include "plas.headlessService" . }}
+---
+{{- end }}
+apiVersion: apps/v1
+kind: {{ ternary "StatefulSet" "Deployment" .hasData }}
+metadata:
+  name: {{ include "plas.name" . }}
+  labels: {{- include "plas.labels" . | nindent 4 }}
+spec:
+  selector:
+    matchLabels: {{- include "plas.labels" . | nindent 6 }}
+  {{- if .hasData }}
+  serviceName: {{ include "plas.name" . }}
+  podManagementPolicy: Parallel
+  {{- include "plas.volumeClaimTemplates" . | nindent 2 }}
+  {{- else }}
+  strategy:
+    rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
+  {{- end }}
+{{- end }}

@@ -1,0 +1,27 @@
+{{- range $cell := until (int .Values.cellCount) }}
+{{- $context := dict "root" $ "role" "scheduler" "cell" $cell "hasData" true "size" "1Gi" }}
+---
+{{ include "plas.workload" $context }}
+  replicas: {{ int $.Values.scheduler.replicas }}
+  # The other nodes must have resolved its new address before the next scheduler stops.
+  minReadySeconds: 35
+  template:
+    metadata:
+      labels: {{- include "plas.labels" $context | nindent 8 }}
+    spec:
+      {{- include "plas.podSpec" $context | nindent 6 }}
+          args:
+            - scheduler
+            - --config=/etc/plas/fleet.toml
+            - --cell={{ $cell }}
+            - --listen=0.0.0.0:7100
+            - --advertise={{ include "plas.host" (merge (dict "index" "$(POD_INDEX)") $context) }}:7100
+            - --position-file=/data/position
+          env:
+            - {{- include "plas.podIndexVariable" . | nindent 14 }}
+          resources: {{ toJson $.Values.scheduler.resources }}
+          # It listens once its store has answered.
+          readinessProbe:
+            tcpSocket: {port: 7100}
+            periodSeconds: 5
+{{- end }}

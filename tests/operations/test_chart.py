@@ -1,0 +1,141 @@
+"""The Helm chart renders valid objects, whose commands and configuration plas accepts."""
+
+import argparse
+import base64
+import importlib
+import json
+import shutil
+import subprocess
+import tomllib
+
+import pytest
+import yaml
+from kubernetes_validate import validate
+
+from plas.cli.node_config import load_node_config
+from plas.store.postgres.replication import get_members
+from tests.operations.helpers import DEPLOY_DIRECTORY
+
+CHART_DIRECTORY = DEPLOY_DIRECTORY / "helm" / "plas"
+KUBERNETES_VERSION = "1.34"
+VALUES = {
+    "default": {},
+    "selector": {
+        "cellCount": 2,
+        "shardsPerCell": 2,
+        "servers": {"selector": "app in (a, b)", "namespace": "gpu", "apiKeySecretName": "key"},
+        "auth": {"apiKeys": {'quoted"key': "tenant #1"}, "operatorKeys": ["operator"]},
+        "settings": 'retention_s = 604800\n[tenants."tenant #1"]\nweight = 3',
+        "tls": {"secretName": "certificate"},
+        "engine": {"arguments": ["--server-model=large"]},
+    },
+    "external": {
+        "store": {"postgresUrls": ["postgresql://plas:password@db.example.com/plas"]},
+        "servers": {"dns": "http://vllm.example.com:8000"},
+        "persistence": {"enabled": False},
+    },
+}
+
+pytestmark = pytest.mark.skipif(not shutil.which("helm"), reason="helm is not on PATH")
+
+
+def run_helm(values, *options):
+    command = ["helm", "template", "fleet", CHART_DIRECTORY, "--namespace=llm", "--values=-"]
+    command += [f"--kube-version={KUBERNETES_VERSION}.0", *options]
+    return subprocess.run(command, input=json.dumps(values), capture_output=True, text=True)
+
+
+def render_objects(values, *options):
+    result = run_helm(values, *options)
+    assert result.returncode == 0, result.stderr
+    return list(filter(None, yaml.safe_load_all(result.stdout)))
+
+
+def select_objects(objects, *kinds):
+    return {item["metadata"]["name"]: item for item in objects if item["kind"] in kinds}
+
+
+def write_config(objects, directory):
+    data = select_objects(objects, "Secret")["fleet-config"]["data"]
+    (directory / "fleet.toml").write_bytes(base64.b64decode(data["fleet.toml"]))
+    return directory / "fleet.toml"
+
+
+def parse_arguments(workload, pod_index=0):
+    [container] = workload["spec"]["template"]["spec"]["containers"]
+    command, *options = (item.replace("$(POD_INDEX)", str(pod_index)) for item in container["args"])
+    parser = argparse.ArgumentParser(allow_abbrev=False)
+    importlib.import_module(f"plas.cli.{command}").add_arguments(parser)
+    return parser.parse_args(options)
+
+
+@pytest.mark.parametrize("values", VALUES.values(), ids=VALUES)
+def test_objects_are_valid_and_match_the_configuration(values, tmp_path):
+    objects = render_objects(values)
+    for item in objects:
+        validate(item, KUBERNETES_VERSION, strict=True)
+    config = load_node_config(write_config(objects, tmp_path), 0)
+    assert len(config.cells) == values.get("cellCount", 1)
+    assert config.secret and config.auth.api_keys and config.auth.operator_keys
+    for job in select_objects(objects, "Job").values():
+        parse_arguments(job)
+    budgets = select_objects(objects, "PodDisruptionBudget")
+    services, advertised_addresses, members = select_objects(objects, "Service"), [], []
+    for name, workload in select_objects(objects, "Deployment", "StatefulSet").items():
+        spec = workload["spec"]
+        assert budgets[name]["spec"]["selector"] == spec["selector"]
+        assert (
+            spec["replicas"] > 1 and "readinessProbe" in spec["template"]["spec"]["containers"][0]
+        )
+        for index in range(spec["replicas"]):
+            arguments, host = parse_arguments(workload, index), f"{name}-{index}.{name}.llm.svc"
+            if "serviceName" in spec:
+                assert services[spec["serviceName"]]["spec"]["publishNotReadyAddresses"]
+            if "advertise" in arguments:
+                assert arguments.advertise == f"{host}.cluster.local:7100"
+                advertised_addresses.append(arguments.advertise)
+            if "member" in arguments:
+                hosts = {item.name: item.host for item in get_members(config, arguments.cell)}
+                assert hosts[arguments.member] == f"{host}.cluster.local"
+                members.append(host)
+    assert advertised_addresses == [item for cell in config.cells for item in cell.schedulers]
+    assert len(members) == sum(len(cell.store_members) for cell in config.cells)
+
+
+def test_text_of_values_reaches_plas_unchanged(tmp_path):
+    objects = render_objects(VALUES["selector"])
+    config = load_node_config(write_config(objects, tmp_path), 0)
+    assert config.auth.api_keys == {'quoted"key': "tenant #1"}
+    assert (config.retention_s, config.tenants["tenant #1"].weight) == (604800, 3)
+    arguments = parse_arguments(select_objects(objects, "Deployment")["fleet-engine-1"])
+    assert (arguments.server_selector, arguments.server_namespace) == ("app in (a, b)", "gpu")
+    assert [item["metadata"]["namespace"] for item in objects if "Role" in item["kind"]] == [
+        "gpu"
+    ] * 2
+
+
+def test_upgrade_adds_a_cell_and_neither_initializes_nor_restarts_anything():
+    installed, upgraded = render_objects({}), render_objects({"cellCount": 2}, "--is-upgrade")
+    for objects, command in ((installed, "init"), (upgraded, "resize")):
+        assert [name.split("-")[1] for name in select_objects(objects, "Job")] == [command]
+    workloads = select_objects(installed, "Deployment", "StatefulSet").values()
+    assert len(workloads) == 4 and all(item in upgraded for item in workloads)
+
+
+@pytest.mark.parametrize(
+    ("values", "message"),
+    [
+        ({"servers": {"selector": "a=b", "dns": "http://a"}}, "only one of"),
+        (VALUES["external"] | {"cellCount": 2}, "one URL for each"),
+        ({"cellCount": 0}, "at least 1"),
+    ],
+)
+def test_contradictory_values_are_rejected(values, message):
+    result = run_helm(values)
+    assert (result.returncode, message in result.stderr) == (1, True)
+
+
+def test_chart_has_the_version_of_the_package():
+    project = tomllib.loads((DEPLOY_DIRECTORY.parent / "pyproject.toml").read_text())["project"]
+    chart = yaml.safe_load((CHART_DIRECTORY / "Chart.yaml").read_text())
+    assert chart["version"] == chart["appVersion"] == project["version"]
