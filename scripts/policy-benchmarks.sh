@@ -23,6 +23,8 @@ run_sweep baselines swing --seeds $three_seeds --policies fcfs fcfs-admission au
 run_sweep baselines swing --seeds $three_seeds --loads 0.55 0.65 \
   --policies thunderagent thunderagent-merged
 
+run_sweep models mixed-models --policies plas thunderagent --seeds 101 102 103 --loads 0.55 0.6
+
 sweep_scenarios() {
   run_sweep scenarios "$@" --policies plas --seeds $three_seeds --periods 2
 }
@@ -34,6 +36,9 @@ run_sweep tier swing --policies plas --seeds $three_seeds \
   --engine-presets tiered-cache tiered-cache-slow
 if [ $# -gt 0 ]; then
   run_sweep recorded "$@" --policies plas --engine-presets small-cache tiered-cache
+  sweep_store() { run_sweep store "$@" --no-finish --engine-presets shared-cache shared-cache-ssd; }
+  sweep_store "$@" --policies plas --stock-engines
+  sweep_store "$@" --policies fcfs thunderagent
 fi
 
 plas workload generate swing --seed 2101 -o "$output/swing.jsonl"
