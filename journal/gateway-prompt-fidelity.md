@@ -36,6 +36,10 @@ plas follows the server where one drops nothing, and otherwise the vendor's mean
   alternating roles, and between a tool call and its result.
 - **The test for that template** uses two one-token completions, since a longer system text must
   give a longer prompt. `/tokenize` would be cheaper, but not every server has it for messages.
+- **Disabled thinking** also needs a `reasoning_effort`, since some templates read nothing else. The
+  gateway adds a private option after hashing, and the host replaces it. A mark on a message would
+  outlive the call. For vLLM the host repeats the server's probe with `/tokenize`, because equal
+  token counts would not prove equal prompts. That misses an operator's fixed effort or effort map.
 - **A PDF in a tool result.** vLLM drops it, and SGLang rejects it. The model gets a note, so that
   it does not answer as if it had read an empty file.
 - **`status: failed`, a namespace's description and a message's effort** are dropped by both

@@ -13,6 +13,7 @@ from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.template_probe import probe_inline_system
 from plas.protocol import calls
+from plas.protocol.translation import DISABLE_THINKING_OPTION
 from tests.gateway import conftest
 from tests.prompts import cases
 from tests.prompts.cases import ASSISTANT, CALL, CASES, RESULT, SYSTEM, USER, build_history
@@ -110,6 +111,34 @@ def test_only_the_reminder_of_the_last_turn_is_shown(scripted):
 def test_effort_of_an_old_message_replaces_that_of_the_request(scripted):
     request = build_case_request(scripted, "messages: effort of a message")
     assert request["reasoning_effort"] == "high"
+
+
+@pytest.mark.parametrize(
+    ("kind", "disabled_effort", "requested_effort", "expected"),
+    [
+        ("vllm", "low", None, "low"),
+        ("vllm", "none", "high", "none"),
+        ("sglang", "no_think", None, "no_think"),
+        ("sglang", "none", "high", "high"),
+        ("generic", None, None, None),
+    ],
+)
+def test_disabled_thinking_sets_the_servers_effort(
+    scripted, kind, disabled_effort, requested_effort, expected
+):
+    body = {"messages": [USER], "thinking": {"type": "disabled"}}
+    body["output_config"] = {"effort": requested_effort}
+    request = build_server_request(
+        scripted, "messages", body, kind, disabled_thinking_effort=disabled_effort
+    )
+    assert request.get("reasoning_effort") == expected
+    assert DISABLE_THINKING_OPTION not in request
+
+
+def test_thinking_block_in_the_system_prompt_is_dropped(scripted):
+    body = {"messages": [USER], "system": [cases.THINKING, {"type": "text", "text": "a"}]}
+    request = build_server_request(scripted, "messages", body)
+    assert request["messages"][0] == {"role": "system", "content": "a"}
 
 
 @pytest.mark.parametrize(

@@ -1,8 +1,10 @@
 """A request that vLLM's own route accepts gives the same prompt through plas."""
 
 import anthropic
+import httpx
 import pytest
 
+from tests.engine.helpers import TIMEOUT_S, wait_until
 from tests.prompts.cases import CASES, USER, build_tool
 from tests.prompts.comparison import TEMPLATES, build_template_argument, compare_prompts
 from tests.vllm.servers import PARSER_ARGUMENTS, deploy_vllm
@@ -45,3 +47,46 @@ def test_prompts_equal_those_of_vllm(tmp_path, start_cluster, template):
                 check_hidden_tools(client, model)
     assert differences == {}
     assert len(rejected_names) < len(CASES) / 4
+
+
+@pytest.mark.parametrize(
+    "preamble",
+    [
+        pytest.param("", id="none is applied"),
+        pytest.param("{% set effort = 'max' if effort == 'none' else effort %}", id="ignored"),
+        pytest.param("{{ raise_exception('invalid') if effort == 'none' }}", id="rejected"),
+    ],
+)
+def test_disabled_thinking_sets_the_effort_of_vllm(tmp_path, start_cluster, preamble):
+    """The template reads only `reasoning_effort`, and each value gives another token count."""
+    template_path = tmp_path / "effort.jinja"
+    template_path.write_text(
+        "{% set effort = reasoning_effort | default('max') %}"
+        + preamble
+        + "{{ 'Think. ' * 4 * ['none', 'low', 'medium', 'high', 'xhigh', 'max'].index(effort) }}"
+        "{% for message in messages %}{{ message.content }}{% endfor %}"
+    )
+    disabled, effort = {"thinking": {"type": "disabled"}}, {"output_config": {"effort": "high"}}
+    arguments = (f"--chat-template={template_path}", f"--max-model-len={CONTEXT_TOKENS}")
+    with (
+        deploy_vllm(tmp_path, *arguments, time_scale=100) as engines,
+        httpx.Client(timeout=TIMEOUT_S) as client,
+    ):
+        [server_url] = engines.urls
+        cluster_url = start_cluster(f"--server-url={server_url}").url
+        wait_until(lambda: client.get(f"{cluster_url}/v1/cluster").json()["engine_count"])
+        model = client.get(f"{server_url}/v1/models").json()["data"][0]["id"]
+
+        def count_tokens(url, fields):
+            """Return the prompt's size in a reply's usage and in a token count."""
+            body = {"model": model, "messages": [USER]} | fields
+            reply = client.post(f"{url}/v1/messages", json=body | {"max_tokens": 1})
+            usage = reply.raise_for_status().json()["usage"]
+            count = client.post(f"{url}/v1/messages/count_tokens", json=body).raise_for_status()
+            sizes = [size or 0 for name, size in usage.items() if name.endswith("input_tokens")]
+            return sum(sizes), count.json()["input_tokens"]
+
+        cases = (disabled, disabled | effort, effort, {})
+        expected = [count_tokens(server_url, fields) for fields in cases]
+        assert expected[0] == expected[1] < expected[2] < expected[3]
+        assert [count_tokens(cluster_url, fields) for fields in cases] == expected

@@ -31,7 +31,7 @@ from plas.protocol.chat import TOOLS_ROLE, ChatMessage, build_message_segment
 from plas.protocol.segments import build_namespace_segment, build_segment, count_tokens
 from plas.protocol.settings import Limits
 from plas.protocol.tool_call_ids import index_tool_names
-from plas.protocol.translation import SourceApi, TranslatedMessage
+from plas.protocol.translation import DISABLE_THINKING_OPTION, SourceApi, TranslatedMessage
 
 MAX_MESSAGE_COUNT = 20_000
 COMPRESSION_LEVEL = 1
@@ -76,6 +76,8 @@ class CallInput(msgspec.Struct, gc=False):
     extensions: JsonObject | None = None
     """Further fields of the server's request. They override `parameters`."""
     thinking_budget_tokens: int | None = None
+    disables_thinking: bool = False
+    """Requires `extensions`, so that `Sampling.options` is not empty."""
     truncates_prompt: bool = False
     returns_token_data: bool = False
     is_text_completion: bool = False
@@ -220,6 +222,9 @@ class PromptEncoder:
         unkeyed = _msgpack_encoder.encode((prompt_checksum, parent, sampling.options, unseeded))
         suffix += xxh3_128_digest(unkeyed)[:CHECKSUM_BYTES]
         submit.body_mac = self.hash.key_id + sha256(body).digest()[:KEY_BYTES] + suffix
+        if call.disables_thinking:  # After the hashes, which must match those of stored calls.
+            option = DISABLE_THINKING_OPTION.encode()
+            sampling.options = b'%b,"%b":true}' % (sampling.options[:-1], option)
         submit.retains_prompt = call.retains_prompt
         return submit
 

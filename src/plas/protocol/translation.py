@@ -13,6 +13,8 @@ from plas.protocol.chat import ChatMessage, is_json
 SourceApi = Literal["messages", "responses"]
 SYSTEM_SEPARATOR = "\n\n"
 """Joins the system messages at the start of a prompt."""
+DISABLE_THINKING_OPTION = "plas_disable_thinking"
+"""A key of `Sampling.options` that no hash covers. The host replaces it by its server's effort."""
 
 
 class ToolChange(msgspec.Struct, gc=False, omit_defaults=True):

@@ -19,6 +19,7 @@ from plas.protocol.chat import (
     extend_content,
 )
 from plas.protocol.text_prompts import join_prompt
+from plas.protocol.translation import DISABLE_THINKING_OPTION
 
 # What a chat template can add: a default system prompt with instructions for tools, and markers
 # around each message. The JSON punctuation of the messages is counted on top of these.
@@ -64,7 +65,8 @@ class Conversation(msgspec.Struct, gc=False):
     """An upper bound of the server's count, or None if the prompt has a media part."""
     has_media_uuid: bool = False
     needs_adaptation: bool = False
-    """A message has a `TranslatedMessage.source_api`."""
+    """A message has a `TranslatedMessage.source_api`, or `disables_thinking` is set."""
+    disables_thinking: bool = False
     max_output_tokens: int | None = None
     """What `Limits.context_tokens` leaves after the prompt, if the server would exceed that."""
     has_exact_max_tokens: bool = False
@@ -117,6 +119,8 @@ def assemble_conversation(
 ) -> Conversation:
     """Raises `InvalidPromptError`."""
     conversation = Conversation(options=_options_decoder.decode(options) if options else {})
+    if conversation.options.pop(DISABLE_THINKING_OPTION, None) is not None:
+        conversation.disables_thinking = conversation.needs_adaptation = True
     template_tokens, json_bytes, has_media = TEMPLATE_TOKENS, len(options), False
     for part in parts:
         content = decompress_content(part.content).strip()

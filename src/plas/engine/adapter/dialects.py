@@ -58,6 +58,12 @@ def _collect_options(
     for message in messages:
         if effort := message.get("reasoning_effort"):
             options["reasoning_effort"] = msgspec.Raw(_encode(effort))
+    if conversation.disables_thinking:
+        has_effort = "reasoning_effort" in options | conversation.options
+        # `output_config.effort` takes precedence on SGLang, and `thinking` on vLLM.
+        if info.disabled_thinking_effort and not (has_effort and info.kind == "sglang"):
+            options["reasoning_effort"] = msgspec.Raw(_encode(info.disabled_thinking_effort))
+        return options
     is_messages_call = any(message.get("source_api") == "messages" for message in messages)
     if info.kind == "sglang" and is_messages_call and "stop" in conversation.options:
         options["ignore_stop_in_reasoning"] = msgspec.Raw(b"true")

@@ -16,7 +16,8 @@ from plas.engine.adapter.client import ServerClient, ServerError
 from plas.engine.adapter.conversation import Conversation
 from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.server_info import ServerInfo, ServerKind, ServerSettings
-from plas.engine.adapter.template_probe import probe_inline_system
+from plas.engine.adapter.template_probe import probe_disabled_thinking_effort, probe_inline_system
+from plas.engine.adapter.token_count import tokenize_with_effort
 from plas.runtime.ports import join_address
 
 KINDS_BY_OWNER: dict[str | None, ServerKind] = {
@@ -25,6 +26,8 @@ KINDS_BY_OWNER: dict[str | None, ServerKind] = {
     "llamacpp": "llama.cpp",
 }
 CACHE_REPORT_OPTIONS = {"vllm": "--enable-prompt-tokens-details", "sglang": "--enable-cache-report"}
+SGLANG_DISABLED_EFFORTS = {"hunyuan": "no_think", "inkling": "none", "mistral": "none"}
+"""By reasoning parser. With other parsers, SGLang disables thinking by a template argument."""
 PROBE_TIMEOUT_S = 120.0
 PROBE_WORD_COUNT = 160
 """The length of a prompt that tests the cache, which holds only whole blocks."""
@@ -82,6 +85,7 @@ class _SglangInfo(msgspec.Struct):
     enable_priority_scheduling: bool = False
     schedule_low_priority_values_first: bool = False
     tool_call_parser: str | None = None
+    reasoning_parser: str | None = None
 
 
 class _SglangModel(msgspec.Struct):
@@ -292,6 +296,7 @@ async def _inspect_sglang(client: ServerClient, info: ServerInfo) -> None:
     document = await _fetch_document(client, "/server_info", _SglangInfo)
     if document is None:
         return
+    info.disabled_thinking_effort = SGLANG_DISABLED_EFFORTS.get(document.reasoning_parser or "")
     states = document.internal_states
     if 0 < document.max_total_num_tokens < (info.context_tokens or math.inf):
         # The server lists the model's context, but rejects a prompt that exceeds its KV cache.
@@ -336,6 +341,9 @@ async def _test_options(client: ServerClient, info: ServerInfo) -> None:
         )
     if info.kind != "vllm":
         return
+    info.disabled_thinking_effort = await probe_disabled_thinking_effort(
+        lambda effort: tokenize_with_effort(client, info.model, effort)
+    )
     if await send_probe(client, info, rank=1) is None:
         info.priority_sign = 0
         info.warnings.append("rejects priorities; start it with --scheduling-policy priority")

@@ -45,6 +45,8 @@ class ServerInfo(msgspec.Struct, kw_only=True):
     is_cache_salt_untested: bool = False
     renders_inline_system: bool = False
     """The chat template is known to render a system message at any position."""
+    disabled_thinking_effort: str | None = None
+    """The `reasoning_effort` that the server's Messages route sets if `thinking` is disabled."""
     rejects_images: bool = False
     """SGLang reports that its model takes only text."""
     kv_event_endpoint: str | None = None

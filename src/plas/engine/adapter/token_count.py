@@ -35,6 +35,28 @@ def describe_output_overflow(max_tokens: int, context_tokens: int) -> str:
     return f"the prompt plus max_tokens of {max_tokens} tokens > {context_tokens} maximum"
 
 
+def _copy_effort_to_template(body: bytes) -> bytes:
+    """Set the template arguments that only vLLM's chat route derives from `reasoning_effort`."""
+    fields = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
+    effort = msgspec.json.decode(fields.get("reasoning_effort", b"null"))
+    arguments = msgspec.json.decode(fields.get("chat_template_kwargs", b"null")) or {}
+    if effort is None or not isinstance(arguments, dict):
+        return body
+    arguments = {"enable_thinking": effort != "none", **arguments, "reasoning_effort": effort}
+    return msgspec.json.encode({**fields, "chat_template_kwargs": arguments})
+
+
+async def tokenize_with_effort(client: ServerClient, model: str, effort: str) -> list[int] | None:
+    """Return vLLM's prompt for a test message, or None after an error."""
+    fields = {"model": model, "messages": [CANARY_MESSAGE], "reasoning_effort": effort}
+    body = _copy_effort_to_template(msgspec.json.encode(fields))
+    try:
+        data = await client.fetch("/tokenize", body, TIMEOUT_S)
+        return msgspec.json.decode(data, type=_Tokens).tokens or None
+    except (ServerError, msgspec.DecodeError, UnicodeError):
+        return None
+
+
 class TokenCounter:
     def __init__(self, client: ServerClient, info: ServerInfo, limit_tokens: int) -> None:
         """`limit_tokens` is `Limits.context_tokens`."""
@@ -159,6 +181,8 @@ class TokenCounter:
                     data = await client.fetch("/apply-template", body, TIMEOUT_S)
                     prompt = msgspec.json.decode(data, type=_RenderedPrompt).prompt
                 body = msgspec.json.encode({"content": prompt, "add_special": True})
+            elif self._info.kind == "vllm":
+                body = _copy_effort_to_template(body)
             data = await client.fetch("/tokenize", body, TIMEOUT_S)
             result = msgspec.json.decode(data, type=_Tokens)
         except (msgspec.DecodeError, UnicodeError, RecursionError):

@@ -106,7 +106,7 @@ def translate_request(
     preamble = []
     if system := request.system:
         if isinstance(system, list):
-            system = [block for block in system if not _is_billing_block(block)]
+            system = [block for block in system if not _is_omitted_from_system(block)]
         preamble = encode_messages([ChatMessage("system", translate_content(system))])
     tools = [
         translate_tool(tool, f"tools[{index}]") for index, tool in enumerate(request.tools or ())
@@ -121,6 +121,7 @@ def translate_request(
         parameters,
         extensions=extensions,
         thinking_budget_tokens=request.thinking.budget_tokens if request.thinking else None,
+        disables_thinking=request.thinking is not None and request.thinking.type == "disabled",
         can_lower_max_tokens=True,
         source_api="messages",
     )
@@ -138,8 +139,9 @@ def _check_vendor_fields(request: MessagesRequest[msgspec.Raw]) -> None:
     )
 
 
-def _is_billing_block(block: Block) -> bool:
-    return (block.text or "").startswith(BILLING_BLOCK_PREFIX)
+def _is_omitted_from_system(block: Block) -> bool:
+    is_reasoning = block.type in ("thinking", "redacted_thinking")
+    return is_reasoning or (block.text or "").startswith(BILLING_BLOCK_PREFIX)
 
 
 def _add_reasoning_options(request: MessagesRequest[msgspec.Raw], extensions: JsonObject) -> None:
