@@ -80,6 +80,9 @@ batches through `Store`, so one implementation covers both stores.
 - **Indexes.** The first part keeps its call indexes, and with them its archived text. Dropped text was a prefix of the indexes; in
   a merged program, a later call without text is marked volatile.
 - **Duplicates.** The later call is stored under its ID plus its model. Requests for programs with several members pass through `merged_programs`.
+  The call index has one entry per key, which at first hid one of two calls in different programs of a root. Such a call now also has a
+  key for each name of its model, which a shard prefers. After a 410 or 422, a gateway tries each model's key for an alias, which
+  can be new or have named both models. Unlike a link between the programs, the keys survive deletions and resizes.
 - **An open resize** stays open for the first model's slots. Refusing it would have been simpler, but the schema has already been
   migrated when a scheduler sees the map, so the old release could no longer finish it.
 

@@ -151,6 +151,31 @@ def test_plas_up_migrates_a_killed_fleet(tmp_path, release, back_end):
             check_stored_calls(client, description["programs"])
 
 
+@pytest.mark.parametrize("release", RELEASES)
+def test_each_model_keeps_its_call_with_one_id_under_one_root(tmp_path, release):
+    data_dir = tmp_path / "cluster"
+    programs = unpack_fixture(data_dir, prefix=f"duplicates-{release}-")["programs"]
+    stored = {name: calls for name, calls in programs.items() if not name.endswith("-deleted")}
+    for shard_count in (1, 2):
+        with start_cluster(data_dir) as client:
+            check_stored_calls(client, stored)
+            for exchange in stored["session-idle-without-large-small"]:
+                request = exchange["request"]
+                content = request["content"].replace('"model": "small"', '"model": "haiku"')
+                if request["headers"]["Idempotency-Key"] == "other-body":
+                    response = client.request(**request | {"content": content}).raise_for_status()
+                    assert get_content(response.json()) == get_content(exchange["response"])
+            resize_cluster(data_dir, "--shards", shard_count)
+            check_stored_calls(client, stored)
+            usage = get_usage(client.get("/v1/usage").json())
+            for name, exchanges in programs.items():
+                for request in (exchange["request"] for exchange in exchanges):
+                    if name in stored:
+                        request = request | {"content": request["content"].replace("8", "9")}
+                    assert client.request(**request).status_code in (410, 422), name
+            assert get_usage(client.get("/v1/usage").json()) == usage
+
+
 def test_new_directory_migrates_the_fleet_of_an_external_database(tmp_path):
     with PostgresServer(tmp_path) as postgres:
         description = unpack_fixture(tmp_path / "lost", postgres, "models-0.4.0-")

@@ -58,7 +58,11 @@ class CallSender(ABC):
 
     def look_up(self, program_id: str, call_id: str = "") -> Steps[CallHashes | None]:
         """Return what the program, or an inferred program's root, has of the call or `call_id`."""
-        error: Error = yield self.send(self._build_lookup(program_id, call_id or self.call_id))
+        lookup = self._build_lookup(program_id, call_id or self.call_id)
+        return (yield from self._send_lookup(lookup))
+
+    def _send_lookup(self, lookup: Submit) -> Steps[CallHashes | None]:
+        error: Error = yield self.send(lookup)
         if error.stored_call is None and error.code not in _ABSENCE_CODES:
             raise self.convert_error(error)
         return error.stored_call
@@ -68,6 +72,7 @@ class CallSender(ABC):
         request = self._build_lookup(call.program_id, self.call_id)
         request.body_hash, request.body_mac = call.body_hash, call.body_mac
         request.request_hash = self.request_hash
+        request.is_inferred = False  # The call index can name another model's program.
         raise self.convert_error((yield self.send(request)))
 
     def convert_error(self, error: Error) -> HttpError:

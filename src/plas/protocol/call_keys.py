@@ -52,6 +52,11 @@ def compute_migrated_digest(program_key: str, id_hash: bytes) -> bytes:
     return xxh3_64_digest(id_hash + program_key.encode())
 
 
+def compute_model_digest(digest: bytes, model_name: str) -> bytes:
+    """Return a further digest of a call of release 0.3.0 or 0.4.0, with an index per model."""
+    return xxh3_64_digest(digest + model_name.encode(), seed=1)
+
+
 def build_migrated_keys(program_key: str, id_hashes: Iterable[bytes]) -> list[bytes]:
     """Return the keys of a program of store schema 6 to 9 whose call IDs have `id_hashes`."""
     digests = [compute_migrated_digest(program_key, id_hash) for id_hash in id_hashes]

@@ -22,6 +22,8 @@ from plas.deploy.local import LocalCluster
 from tests.store.postgres_server import PostgresServer
 
 STATES = ("finished", "deleted", "idle", "live")
+MODELS = ("large", "small", "old")
+TOOLS = [{"type": "function", "function": {"name": "run", "parameters": {}}}]
 
 
 class Recorder:
@@ -87,6 +89,26 @@ class Recorder:
             self.client.delete(f"/v1/programs/without-{model}?model={model}").raise_for_status()
             self.client.post(f"/v1/programs/ended-{model}/finish?model={model}").raise_for_status()
 
+    def run_duplicate_calls(self, state):
+        """Use one call ID in three programs of a session, one per model."""
+        for deleted_model in ("none", "large", "small"):
+            name = f"session-{state}-without-{deleted_model}"
+            for index, model in enumerate(MODELS):
+                # A reply without a call of an offered tool ends the program.
+                keys = [(f"{model}-end-{number}", TOOLS) for number in range(index)]
+                keys += [(f"{model}-start", None), ("equal-body", None), ("other-body", None)]
+                for key, tools in keys:
+                    text = model if key == "other-body" else "hello"
+                    body = {"model": model, "messages": [{"role": "user", "content": text}]}
+                    body |= {"max_tokens": 8} | ({"tools": tools} if tools else {})
+                    headers = {"Idempotency-Key": key, "X-Session-Id": name}
+                    group = f"{name}-{model}" + "-deleted" * (model == deleted_model)
+                    self.send(group, "POST", "/v1/chat/completions", body, headers)
+            deleted_calls = self.programs.get(f"{name}-{deleted_model}-deleted", ())
+            for program_id in {item["program_id"] for item in deleted_calls}:
+                path = f"/v1/programs/{program_id}?model={deleted_model}"
+                self.client.delete(path).raise_for_status()
+
     def open_calls(self):
         for model in ("large", "small"):
             long_output = {"max_tokens": 3000, "simulation": {"output_tokens": 3000}}
@@ -151,9 +173,24 @@ def write_fixture(directory, release, postgres=None, prefix="models"):
         pack_fixture(cluster, name, recorder.describe(), postgres)
 
 
+def write_duplicates_fixture(directory, release):
+    name, settings_path = f"duplicates-{release}-sqlite", directory / "settings.toml"
+    settings_path.write_text(FIRST_SETTINGS)
+    with (
+        LocalCluster(directory / name, *UP_ARGUMENTS, "--config", settings_path) as cluster,
+        httpx.Client(base_url=cluster.url, timeout=60, trust_env=False) as client,
+    ):
+        recorder = Recorder(client)
+        recorder.run_duplicate_calls("idle")
+        time.sleep(2 * IDLE_TIMEOUT_S)
+        recorder.run_duplicate_calls("live")
+        pack_fixture(cluster, name, recorder.describe())
+
+
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as path, PostgresServer(Path(path)) as server:
         write_fixture(Path(path), sys.argv[1])
         write_fixture(Path(path), sys.argv[1], server)
+        write_duplicates_fixture(Path(path), sys.argv[1])
         if sys.argv[1] == "0.4.0":
             write_fixture(Path(path), sys.argv[1], prefix="resizing")

@@ -98,15 +98,23 @@ class OfflineShard:
             if position < len(results := await self._wait_for_commit(commit)):
                 return results[position]
 
+    async def read_checked(self, read: Read) -> ReadResult:
+        result = await self.read(read)
+        if result.error:
+            raise ConfigError(
+                f"cannot migrate cell {self.address[0]}: {result.error}; restore its backup"
+            )
+        return result
+
     async def read_row(self, key: str) -> StoredProgram | None:
         """Return the row of a program. That of a live one has its snapshot from the log."""
         if (snapshot := self.replay.snapshots.get(key)) is not None:
             return StoredProgram(key, ProgramStatus.LIVE, encode_record(snapshot))
-        result = self._check_read(await self.read(ReadProgram(key)))
+        result = await self.read_checked(ReadProgram(key))
         return result.programs[0] if result.programs else None
 
     async def read_values(self, read: Read) -> list[bytes]:
-        return self._check_read(await self.read(read)).values
+        return (await self.read_checked(read)).values
 
     async def iterate_keys(self) -> AsyncIterator[list[str]]:
         """Yield pages of the keys of all programs. A key can be in two pages."""
@@ -114,7 +122,7 @@ class OfflineShard:
         after_key = STAGING_KEY
         while True:
             read = ReadProgramKeys(after_key, LISTED_KEY_COUNT)
-            if not (rows := self._check_read(await self.read(read)).programs):
+            if not (rows := (await self.read_checked(read)).programs):
                 return
             yield [row.key for row in rows]
             after_key = rows[-1].key
@@ -163,6 +171,10 @@ class OfflineShard:
         batch.dropped_results += dropped_result_ids
         self._staged_ids.difference_update(result_ids)
         await self._wait_for_commit(commit)
+
+    async def write_call_keys(self, key: str, call_keys: Sequence[bytes]) -> None:
+        self._open.batch.call_keys.append((key, b"".join(call_keys)))
+        await self.commit()
 
     async def drop_import(self, key: str) -> None:
         """Delete the partial copy of a program, if the shard has one."""
@@ -216,13 +228,6 @@ class OfflineShard:
         if outcome.status != CommitStatus.COMMITTED:
             raise _build_fencing_error(self.address)
         return outcome.reads
-
-    def _check_read(self, result: ReadResult) -> ReadResult:
-        if result.error:
-            raise ConfigError(
-                f"cannot migrate cell {self.address[0]}: {result.error}; restore its backup"
-            )
-        return result
 
 
 def _build_fencing_error(address: ShardAddress) -> ConfigError:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
+from plas.admin.migration.duplicates import FirstModelIndex, build_model_keys, list_logged_keys
 from plas.admin.migration.offline_shard import OfflineShard
 from plas.admin.migration.parts import Part, merge_records, order_results, renumber_calls
 from plas.protocol.routing import split_program_key
@@ -53,6 +54,11 @@ class ProgramMigration:
         self._slot_map = slot_map
         self._models = slot_map.model_table.models
         self._shards = shards
+        self._first_indexes = {
+            address: FirstModelIndex(self._models[0].name, shard)
+            for address, shard in shards.items()
+            if not slot_map.model_table.legacy_model_indexes.get(address[0])
+        }
 
     async def migrate_program(self, key: str) -> None:
         """Do nothing if the program has been migrated already."""
@@ -62,8 +68,8 @@ class ProgramMigration:
         target = self._shards[self._list_addresses(key, 0)[0]]
         await target.drop_import(key)  # An open resize would continue it at another call.
         target = first.shard if first else target
-        reads = (part.shard.read_values(ReadCallKeys(key)) for part in further)
-        call_keys = [call_key for keys in await asyncio.gather(*reads) for call_key in keys]
+        part_keys = await asyncio.gather(*(self._prepare_call_keys(key, part) for part in further))
+        call_keys = [call_key for keys in part_keys for call_key in keys]
         stored_parts = [first, *further] if first else further
         if all(part.is_deleted() for part in stored_parts):
             await target.write_program(key, None, call_keys=call_keys)
@@ -77,6 +83,17 @@ class ProgramMigration:
         expected = Counter({part.model: part.record.call_count for part in parts})
         calls = first.decode().list_calls() if first and not first.is_deleted() else []
         return (expected - Counter(call.model for call in calls)).total()
+
+    async def _prepare_call_keys(self, key: str, stored: StoredPart) -> list[bytes]:
+        """Return the new keys of a further model's part, once they can hide no other call."""
+        call_keys, names = await stored.shard.read_values(ReadCallKeys(key)), [stored.model]
+        if not stored.is_deleted():
+            part = stored.decode()
+            call_keys = sorted({*call_keys, *list_logged_keys(key, part)})
+            names += part.record.alias_models
+        for address in self._list_addresses(key, 0):
+            await self._first_indexes[address].add_model_keys(key, call_keys)
+        return [*call_keys, *build_model_keys(call_keys, names)]
 
     def _list_addresses(self, key: str, model_index: int) -> list[ShardAddress]:
         """During a resize, the source has a part until the target has imported it."""

@@ -30,7 +30,7 @@ from plas.gateway.pending import Resubmitter
 from plas.gateway.prompts import PromptEncoder
 from plas.gateway.steps import Resume, Steps
 from plas.protocol import calls
-from plas.protocol.call_keys import compute_call_digest, get_root
+from plas.protocol.call_keys import compute_call_digest, compute_model_digest, get_root
 from plas.protocol.calls import GetCall, Submit, Wait
 from plas.protocol.routing import SUCCESSOR_SEPARATOR
 
@@ -77,6 +77,12 @@ class CompletionSender(CallSender):
         submit.is_inferred, submit.is_session_alias = True, self.session is not None
         if self.identity.prompt_cache_key is not None:
             submit.call_digest = self.compute_call_digest()
+
+    def look_up_in_model(self, program_id: str, model: str) -> Steps[calls.CallHashes | None]:
+        """Like `look_up`, but prefer the call that a migration has indexed for `model`."""
+        lookup = self._build_lookup(program_id, self.call_id)
+        lookup.call_digest = compute_model_digest(self.compute_call_digest(), model)
+        return (yield from self._send_lookup(lookup))
 
     def find_fork_root(self) -> str | None:
         """Return the request's session if it has other call IDs than the program of its parent."""

@@ -3,6 +3,7 @@
 Without this package, the repeat of such a call would be rejected or run again.
 """
 
+from plas.gateway.legacy.duplicates import REUSE_CODES, deliver_duplicate_call
 from plas.gateway.legacy.lookup import deliver_legacy_call
 
-__all__ = ["deliver_legacy_call"]
+__all__ = ["REUSE_CODES", "deliver_duplicate_call", "deliver_legacy_call"]

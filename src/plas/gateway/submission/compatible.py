@@ -20,7 +20,7 @@ from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import PROXY_REQUEST_ID_HEADER, bind_call_id, is_sdk_retry
 from plas.gateway.large_bodies import check_body_size
-from plas.gateway.legacy import deliver_legacy_call
+from plas.gateway.legacy import REUSE_CODES, deliver_duplicate_call, deliver_legacy_call
 from plas.gateway.steps import Steps, run_steps
 from plas.gateway.submission.repeats import deliver_if_admitted, deliver_repeat
 from plas.gateway.tool_call_ids import decode_program_tag, find_program_tag
@@ -45,6 +45,14 @@ def submit_request(
 class Submission(CompletionSender):
     def run(self, rejection: HttpError | None) -> Steps[None]:
         try:
+            yield from self._translate_and_submit(rejection)
+        except HttpError as error:
+            if error.code in REUSE_CODES and not self.has_generated_id and self.identify():
+                yield from deliver_duplicate_call(self, self._list_program_ids())
+            raise
+
+    def _translate_and_submit(self, rejection: HttpError | None) -> Steps[None]:
+        try:
             if rejection is not None:
                 raise rejection
             check_body_size(self.gateway, self.body)
@@ -60,7 +68,8 @@ class Submission(CompletionSender):
             yield from self._look_up_other_roots(request, submit)
         yield from self._submit(request, submit)
 
-    def _look_up_rejected_request(self, rejection: HttpError) -> Steps[None]:
+    def _list_program_ids(self) -> list[str]:
+        """Return the programs whose roots can have the call, without a translation."""
         program_ids = [self.explicit_program_id or self._select_parent_program()]
         if not program_ids[0]:
             with suppress(HttpError):
@@ -68,7 +77,11 @@ class Submission(CompletionSender):
                 program_ids.append(self._select_tagged_program(output))
             with suppress(HttpError):
                 program_ids.append(self.session.root if self.session else self._derive_program())
-        yield from deliver_if_admitted(self, filter(None, dict.fromkeys(program_ids)), rejection)
+        return list(filter(None, dict.fromkeys(program_ids)))
+
+    def _look_up_rejected_request(self, rejection: HttpError) -> Steps[None]:
+        program_ids = self._list_program_ids()
+        yield from deliver_if_admitted(self, program_ids, rejection)
         yield from deliver_legacy_call(self, known_roots=program_ids, rejection=rejection)
 
     def _look_up_other_roots(self, request: CompletionRequest, submit: Submit) -> Steps[None]:

@@ -29,6 +29,7 @@ def list_call_keys(program_key: str, request: ProgramRequest) -> tuple[bytes, ..
         return ()
     digests = [get_call_digest(request)]
     if not request.retry_key:
+        digests.insert(0, call_keys.compute_model_digest(digests[0], request.model_name))
         digests += (
             call_keys.compute_migrated_digest(key, id_hash)
             for id_hash in (call_keys.hash_id(request.call_id), ANY_CALL)
