@@ -8,6 +8,7 @@ import msgspec
 from plas.gateway.errors import build_request_error, decode_json
 from plas.protocol.chat import FunctionCall, ToolCall
 from plas.protocol.engines import Sampling
+from plas.protocol.translation import DISABLE_THINKING_OPTION
 
 MAX_TOKEN_COUNT = 1 << 24
 
@@ -116,6 +117,8 @@ def build_sampling(
     extensions: JsonObject | None = None,
 ) -> Sampling:
     """`seed` makes the IDs of simulated tool calls unique in a conversation."""
+    if extensions and DISABLE_THINKING_OPTION in extensions:
+        raise build_request_error(f"the field `{DISABLE_THINKING_OPTION}` is reserved")
     simulation = parameters.simulation
     output_tokens = simulation.output_tokens if simulation else None
     max_tokens = parameters.max_tokens or max(default_max_tokens, output_tokens or 0)
