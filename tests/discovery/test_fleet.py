@@ -73,6 +73,7 @@ class DiscoveringFleet(SeparateRoles):
     def stream_text(self, token_count):
         messages = [{"role": "user", "content": f"task {next(_task_indexes)}"}]
         body = {"messages": messages, "max_tokens": token_count, "stream": True}
+        body["temperature"] = 0  # Only a deterministic stream continues across a retry.
         return read_text(self.send_request("/v1/chat/completions", body=body).raise_for_status())
 
     def run_status(self):

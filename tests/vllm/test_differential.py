@@ -133,9 +133,9 @@ def compare_options(comparison):
 
 
 def check_lost_attempt(client, cluster):
-    """The output takes seconds, so the host dies in the middle of it."""
+    """The output takes seconds, so the host dies in the middle of it. A retry repeats it."""
     case = Case("word " * 2000, max_tokens=20_000)
-    chunks = stream_chat(cluster.url, case.build_body())
+    chunks = stream_chat(cluster.url, case.build_body() | {"temperature": 0})
     first_text = next(filter(None, map(get_chunk_text, chunks)))
     os.kill(cluster.read_processes("engine")[0]["pid"], signal.SIGKILL)
     assert first_text + "".join(map(get_chunk_text, chunks)) == case.output
