@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import socket
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -50,6 +51,10 @@ def merge_events(events: list[dict[str, Any]]) -> dict[str, Any]:
                     tool_call["function"][name] += (part.get("function") or {}).get(name) or ""
     message["tool_calls"] = list(tool_calls.values())
     return response | {"choices": [merged_choice | {"message": message}]}
+
+
+ACCEPT_ITERATION_COUNT = 4
+"""The iterations of the event loop from an accepted socket to its request handler."""
 
 
 class MockServer:
@@ -110,9 +115,14 @@ class MockServer:
         application.router.add_get("/{name}", self._get_document)
         runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=0.01)
         await runner.setup()
-        await web.TCPSite(runner, self._host, self._port).start()
+        listener = socket.create_server((self._host, self._port))
+        await web.SockSite(runner, listener).start()
         started.set()
         await self._stopped.wait()
+        # asyncio leaks a socket that it has accepted if its server closes before the set-up ends.
+        self._loop.remove_reader(listener)
+        for _ in range(ACCEPT_ITERATION_COUNT):
+            await asyncio.sleep(0)
         await runner.cleanup()
 
     async def _list_models(self, _request: web.Request) -> web.Response:
