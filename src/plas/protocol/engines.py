@@ -14,6 +14,7 @@ import msgspec
 from plas.protocol.base import Message
 from plas.protocol.cost_model import DEFAULT_COST_MODEL, MAX_NUM_SEQS, CostModel, HostTier
 from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
+from plas.protocol.tiers import NO_STORED_CONTEXT, NO_TIERS, StoredContext, TierEstimate
 
 SIMULATED_MODEL = "simulated"
 UNKNOWN_CONTEXT_TOKENS = 1 << 31
@@ -85,6 +86,8 @@ class EngineSpec(msgspec.Struct, array_like=True, gc=False):
     """That of its host. The engine can serve the shards of any cell."""
     variants: tuple[str, ...] = ()
     """The further names that a real server lists, such as those of LoRA adapters."""
+    tiers: TierEstimate = NO_TIERS
+    """What the adapter has measured on a real server, whose `host_tier` is None."""
 
 
 class Command(Message):
@@ -124,6 +127,8 @@ class Dispatch(Command):
     """The name under which the client has requested the model, or empty."""
     variant: str = ""
     """`model_name`, if it is known to be one of some engine's `EngineSpec.variants`."""
+    stored: StoredContext = NO_STORED_CONTEXT
+    """For a real server, the part of the prompt that its tiers can hold."""
 
 
 class Grant(Command):

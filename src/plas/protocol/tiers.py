@@ -1,0 +1,52 @@
+"""What is known about the KV caches below an engine's device: host memory, a store or flash."""
+
+from bisect import bisect
+
+import msgspec
+
+AGE_BOUNDS_S = (120, 240, 480, 960, 1920, 3840, 7680)
+"""Tiers evict by age, so an older context is more often on flash or lost. These bound the bins."""
+AGE_BIN_COUNT = len(AGE_BOUNDS_S) + 1
+
+_ZEROS = (0.0,) * AGE_BIN_COUNT
+
+
+def find_age_bin(age_s: float) -> int:
+    return bisect(AGE_BOUNDS_S, age_s)
+
+
+class StoredContext(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """The start of a prompt that some engine of the model has received before."""
+
+    token_count: int = 0
+    age_s: float = 0.0
+    """The time since an engine last received it."""
+    is_local: bool = False
+    """That engine is the one that runs the call."""
+
+
+class TierEstimate(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """What a server's requests have shown of its tiers. Each tuple has one value per age bin."""
+
+    has_local_tier: bool = False
+    """The server loads the contexts that its device has evicted, faster than it recomputes them."""
+    is_shared: bool = False
+    """The same holds for the contexts of other servers."""
+    shared_sample_count: int = 0
+    """The requests that have tested `is_shared`, rounded down to a power of two."""
+    local_hit_ratios: tuple[float, ...] = _ZEROS
+    shared_hit_ratios: tuple[float, ...] = _ZEROS
+    """The share of a stored context that the server loads, of the part that its device lacks."""
+    load_token_s: tuple[float, ...] = _ZEROS
+    """By how much a loaded token delays the first output token."""
+
+    def predict_load(self, token_count: int, age_s: float, *, is_local: bool) -> tuple[int, float]:
+        """Return how many of `token_count` stored tokens the server loads, and in how long."""
+        index = find_age_bin(age_s)
+        ratios = self.local_hit_ratios if is_local else self.shared_hit_ratios
+        loaded_tokens = int(ratios[index] * token_count)
+        return loaded_tokens, loaded_tokens * self.load_token_s[index]
+
+
+NO_STORED_CONTEXT = StoredContext()
+NO_TIERS = TierEstimate()
