@@ -24,6 +24,8 @@ class CallRequest(msgspec.Struct, omit_defaults=True):
     tools: Sequence[Mapping[str, Any]] | None = None
     temperature: float | None = None
     model: str | None = None
+    service_tier: Literal["auto", "default", "flex"] | None = None
+    """In a program's first call, `flex` selects the batch class."""
 
 
 class Output(msgspec.Struct):
@@ -91,6 +93,7 @@ class Program(msgspec.Struct):
     status: str
     call_count: int
     attained_service: AttainedService
+    service_class: str = "interactive"
 
 
 class Cell(msgspec.Struct):

@@ -10,6 +10,7 @@ from plas.gateway.prompts import NO_TOOLS_MESSAGE, CallInput, encode_messages, e
 from plas.gateway.sampling import Parameters, Tool
 from plas.protocol import calls
 from plas.protocol.chat import ChatMessage, ToolCall, decode_tool_calls, split_refusal
+from plas.protocol.settings import ServiceClass
 
 CallId = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_ID_LENGTH)]
 
@@ -22,6 +23,7 @@ class CallRequest(Parameters, forbid_unknown_fields=True, kw_only=True):
     depends_on: tuple[CallId, ...] | None = None
     tools: list[Tool] | None = None
     model: Annotated[str, msgspec.Meta(max_length=MAX_ID_LENGTH)] | None = None
+    service_tier: Literal["auto", "default", "flex"] | None = None
 
 
 class Output(msgspec.Struct, gc=False, omit_defaults=True):
@@ -87,6 +89,7 @@ class ProgramResponse(msgspec.Struct, gc=False):
     call_count: int
     attained_service: AttainedService
     open_calls: list[CallResponse]
+    service_class: ServiceClass
 
 
 _request_decoder = msgspec.json.Decoder(CallRequest)
@@ -97,7 +100,7 @@ def translate_call(data: bytes) -> tuple[CallInput, str | None]:
     body = decode_json(_request_decoder, data, "request body")
     tools = NO_TOOLS_MESSAGE if body.parent and body.tools == [] else encode_tools(body.tools)
     call = CallInput(encode_messages(body.messages), tools, body, body.parent)
-    call.depends_on = body.depends_on or ()
+    call.depends_on, call.service_tier = body.depends_on or (), body.service_tier
     call.decoded_messages, call.retains_prompt = body.messages, True
     return call, body.model
 
@@ -144,4 +147,5 @@ def build_program_response(program_id: str, program: calls.ProgramState) -> Prog
         program.call_count,
         AttainedService(program.prefill_tokens, program.decode_tokens, program.service_us),
         [build_call_response(program_id, call) for call in program.open_calls],
+        "batch" if program.is_batch else "interactive",
     )

@@ -33,6 +33,7 @@ from plas.protocol.settings import Limits
 from plas.protocol.tool_call_ids import index_tool_names
 from plas.protocol.translation import DISABLE_THINKING_OPTION, SourceApi, TranslatedMessage
 
+BATCH_TIER = "flex"
 MAX_MESSAGE_COUNT = 20_000
 COMPRESSION_LEVEL = 1
 KEY_SALTS = {True: b"r", False: b"t"}
@@ -88,6 +89,8 @@ class CallInput(msgspec.Struct, gc=False):
     retains_prompt: bool = False
     source_api: SourceApi | None = None
     """Set if the messages are a translation."""
+    service_tier: object = None
+    """That of the request. It is no part of the hashes, and servers do not get it."""
     has_message_tools: bool = False
     """A message can define a tool that `tools_message` lacks."""
     last_output: ChatMessage | None = None
@@ -226,6 +229,7 @@ class PromptEncoder:
             option = DISABLE_THINKING_OPTION.encode()
             sampling.options = b'%b,"%b":true}' % (sampling.options[:-1], option)
         submit.retains_prompt = call.retains_prompt
+        submit.is_batch = call.service_tier == BATCH_TIER
         return submit
 
     def _set_segments(self, submit: Submit, messages: list[ChatMessage], is_opening: bool) -> None:

@@ -17,6 +17,7 @@ RejectionReason = Literal[
     "backlog",  # The queued work takes too long to drain.
     "active_programs",  # The shard is near or at `Limits.active_programs_per_engine`.
     "tenant_share",  # The fleet is overloaded, and the tenant is above its weighted share.
+    "batch_capacity",  # Batch programs fill the capacity that interactive ones leave.
     "tenant_program_limit",
     "tenant_token_limit",
 ]
@@ -57,10 +58,15 @@ class Policy(Protocol):
     def claim_slots(self, now: float) -> float:
         """Return the slots of active programs by which shared engines are divided."""
 
-    def check_admission(self, tenant: str, is_retry: bool, now: float) -> Rejection | None:
-        """Return None to accept a new program. `is_retry` says that it was rejected before."""
+    def check_admission(
+        self, tenant: str, is_retry: bool, now: float, is_batch: bool = False
+    ) -> Rejection | None:
+        """Return None to accept a new program. `is_retry` says that it was rejected before.
 
-    def record_admission(self, tenant: str, is_retry: bool) -> None:
+        The shard polls for waiting batch programs, so a check with `is_batch` changes no state.
+        """
+
+    def record_admission(self, tenant: str, is_retry: bool, is_batch: bool = False) -> None:
         """Every model that the new program is expected to use has accepted it."""
 
     def check_call(self, member: PoolMember, prompt_tokens: int, now: float) -> float | None:

@@ -116,7 +116,9 @@ class PlasPolicy:
         self._promotions.costs = self._build_costs()
         self._apply_shares()
 
-    def check_admission(self, tenant: str, is_retry: bool, now: float) -> Rejection | None:
+    def check_admission(
+        self, tenant: str, is_retry: bool, now: float, is_batch: bool = False
+    ) -> Rejection | None:
         state = self._tenants.ensure_tenant(tenant)
         if self._promotions.costs.shard_count > 1:
             self._admission.total_speed = self._predict_speed()
@@ -126,7 +128,7 @@ class PlasPolicy:
             self._monitor.demand.rejected_count += 1
         return rejection
 
-    def record_admission(self, tenant: str, is_retry: bool) -> None:
+    def record_admission(self, tenant: str, is_retry: bool, is_batch: bool = False) -> None:
         self._tenants.record_admission(self._tenants.ensure_tenant(tenant), is_retry)
         self._monitor.demand.admitted_count += 1
 

@@ -30,6 +30,8 @@ class Program(Protocol):
     """How much longer the program's final calls took than they would have alone."""
     has_ended: bool
     """Whether the gateway has inferred its end. A successor can still continue its context."""
+    is_batch: bool
+    """Whether it gets only the capacity that interactive programs leave. It never changes."""
 
     @property
     def open_calls(self) -> Collection[str]: ...

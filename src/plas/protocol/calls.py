@@ -159,6 +159,10 @@ class Submit(Request):
     """What a response of the Responses API shows of its request, which includes most of its ID."""
     ignores_idle_program: bool = False
     """The gateway has already tried the program of an `idle_program` error."""
+    is_batch: bool = False
+    """The request asks for the batch class, which matters only in a program's first call."""
+    waits_for_admission: bool = False
+    """A new batch program gets an `AdmissionPending` instead of the error `program_rejected`."""
 
 
 class GetCall(Request):
@@ -346,6 +350,8 @@ class Call(msgspec.Struct, array_like=True, gc=False):
     """That of the call's first `Submit`, or empty if it precedes store schema 15."""
     token_data: bytes = b""
     """That of `Finished`."""
+    is_batch: bool = False
+    """That of its program."""
 
 
 class CallHashes(msgspec.Struct, array_like=True, gc=False):
@@ -389,6 +395,14 @@ class Admitted(Reply):
     created_unix_s: int = 0
     response_id: bytes = b""
     """This field and the two before it are those of the call's first `Submit`."""
+    is_batch: bool = False
+
+
+class AdmissionPending(Reply):
+    """The batch program of a `Submit` waits, and nothing of it is stored.
+
+    A `Redirect` follows when a resend would be admitted. An `Unsubscribe` ends the wait.
+    """
 
 
 class PromptNeeded(Reply):
@@ -424,6 +438,7 @@ class ProgramState(Reply):
     """From the program's first rejection to its admission."""
     has_partial_history: bool = False
     """Whether those two can lack rejections, or the calls' times an outage."""
+    is_batch: bool = False
 
 
 class PromptPart(msgspec.Struct, array_like=True, gc=False):
@@ -534,6 +549,7 @@ AnyReply = (
     CallState
     | CallDeleted
     | Admitted
+    | AdmissionPending
     | PromptNeeded
     | TextDelta
     | Results

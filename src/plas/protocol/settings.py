@@ -1,12 +1,13 @@
 """Settings that the scheduler and engine cores share."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
 PositiveInt = Annotated[int, msgspec.Meta(gt=0)]
 PositiveFloat = Annotated[float, msgspec.Meta(gt=0, le=1e15)]
 """TOML has `inf`, and a duration must convert to a 64-bit integer."""
+ServiceClass = Literal["interactive", "batch"]
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -61,6 +62,8 @@ class TenantSettings(Settings, frozen=True):
     concurrent_programs: PositiveInt | None = None
     tokens_per_minute: PositiveInt | None = None
     """Counts prompt and output tokens."""
+    service_class: ServiceClass = "interactive"
+    """The highest class of its new programs. A request can only select a lower one."""
 
 
 # Failure detectors, in wall seconds. A host suspends its engines before the owner retries their

@@ -16,6 +16,12 @@ class TenantUsage(msgspec.Struct, array_like=True, gc=False):
     """The work that engines reported for closed attempts, without the grants of lost ones."""
     unreported_service_us: int = 0
     """An upper bound of the further work of those attempts."""
+    batch_call_count: int = 0
+    batch_prompt_tokens: int = 0
+    batch_cached_tokens: int = 0
+    batch_output_tokens: int = 0
+    batch_service_us: int = 0
+    """These five are the batch programs' parts of the first five totals."""
 
 
 class UsageRecord(msgspec.Struct, array_like=True, gc=False):

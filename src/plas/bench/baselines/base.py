@@ -67,11 +67,13 @@ class BaselinePolicy(ABC):
     def claim_slots(self, now: float) -> float:
         return self._program_count
 
-    def check_admission(self, tenant: str, is_retry: bool, now: float) -> Rejection | None:
+    def check_admission(
+        self, tenant: str, is_retry: bool, now: float, is_batch: bool = False
+    ) -> Rejection | None:
         program_limit = self._limits.live_programs_per_engine * max(len(self._loads), 1)
         return PROGRAM_LIMIT_REJECTION if self._program_count >= program_limit else None
 
-    def record_admission(self, tenant: str, is_retry: bool) -> None:
+    def record_admission(self, tenant: str, is_retry: bool, is_batch: bool = False) -> None:
         return
 
     def add_program(self, program: Program, member: PoolMember, now: float) -> None:

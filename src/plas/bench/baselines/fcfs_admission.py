@@ -26,10 +26,12 @@ class StickyAdmissionPolicy(WorkingSetPolicy):
         self._parameters = read_parameters(settings, AdmissionParameters)
         super().__init__(settings, limits, dispatcher, self._parameters.cache_share)
 
-    def check_admission(self, tenant: str, is_retry: bool, now: float) -> Rejection | None:
+    def check_admission(
+        self, tenant: str, is_retry: bool, now: float, is_batch: bool = False
+    ) -> Rejection | None:
         if self._working_sets and self._find_emptiest().free_tokens < 0:
             return Rejection("backlog", self._parameters.retry_after_s)
-        return super().check_admission(tenant, is_retry, now)
+        return super().check_admission(tenant, is_retry, now, is_batch)
 
     def _route_call(self, call: OpenCall, now: float) -> None:
         context = get_context(call.member)

@@ -105,10 +105,10 @@ class ChatRequest(Parameters, Generic[MessageT, ToolsT], kw_only=True):
     return_token_ids: bool | None = None
     return_prompt_token_ids: bool | None = None
     """This option of SGLang equals `return_token_ids` here."""
+    service_tier: Any = None
     # These fields do not affect the output, and are ignored.
     metadata: Any = None
     store: Any = None
-    service_tier: Any = None
     safety_identifier: Any = None
 
 
@@ -158,6 +158,7 @@ class ChatCompletion(msgspec.Struct, gc=False):
     usage: ChatUsage
     timing: Timing
     object: Literal["chat.completion"] = "chat.completion"
+    service_tier: str | UnsetType = UNSET
     prompt_token_ids: list[int] | UnsetType = UNSET
 
 
@@ -174,8 +175,8 @@ _encode = msgspec.json.Encoder().encode
 class ChatRenderer(Renderer):
     _chunk_start = b""
 
-    def __init__(self, model: str, includes_usage: bool) -> None:
-        super().__init__()
+    def __init__(self, model: str, includes_usage: bool, is_tier_requested: bool = False) -> None:
+        super().__init__(is_tier_requested)
         self._model = model
         self._includes_usage = includes_usage
 
@@ -197,6 +198,7 @@ class ChatRenderer(Renderer):
             [choice := Choice(message, call.finish_reason)],
             build_usage(call, details),
             build_timing(call.timing),
+            service_tier=self._get_service_tier(call),
         )
         if call.token_data:
             tokens = decode_token_data(call.token_data)
@@ -218,9 +220,11 @@ class ChatRenderer(Renderer):
 
     def _set_chunk_start(self, call: Admitted | Call, id_prefix: str, object_name: bytes) -> None:
         chunk_id, model = _encode(f"{id_prefix}-{call.call_id}"), _encode(call.model or self._model)
-        values = (chunk_id, object_name, call.created_unix_s, model)
+        tier = self._get_service_tier(call)
+        tier_field = b"" if tier is UNSET else b',"service_tier":%b' % _encode(tier)
+        values = (chunk_id, object_name, call.created_unix_s, model, tier_field)
         self._chunk_start = (
-            b'data: {"id":%b,"object":"%b","created":%d,"model":%b,"choices":' % values
+            b'data: {"id":%b,"object":"%b","created":%d,"model":%b%b,"choices":' % values
         )
 
     def _render_tool_start(self, channel: int, tool_call_id: str, name: str) -> bytes:
@@ -292,7 +296,7 @@ def decode_chat_request(data: bytes) -> tuple[ChatRequest[msgspec.Raw, msgspec.R
     call = CallInput(
         body.messages, encode_tools(body.tools), body, separator=detect_separator(data)
     )
-    call.extensions = extensions
+    call.extensions, call.service_tier = extensions, body.service_tier
     returns_ids = body.return_token_ids or body.return_prompt_token_ids
     if body.logprobs or body.top_logprobs or returns_ids:
         call.request_token_data(
@@ -349,7 +353,7 @@ def _build_identity(
     includes_usage = bool(body.stream_options and body.stream_options.include_usage)
     return RequestIdentity(
         body.model,
-        ChatRenderer(body.model, includes_usage),
+        ChatRenderer(body.model, includes_usage, bool(body.service_tier)),
         bool(body.stream),
         lambda _append_item: expose_opening(messages),
         lambda: find_last_output(messages),

@@ -68,6 +68,7 @@ class MessageUsage(msgspec.Struct, gc=False):
     cache_read_input_tokens: int
     output_tokens: int
     cache_creation_input_tokens: int = 0
+    service_tier: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class MessageResponse(msgspec.Struct, gc=False):
@@ -107,8 +108,8 @@ _encode = msgspec.json.Encoder().encode
 
 
 class MessageRenderer(Renderer):
-    def __init__(self, model: str) -> None:
-        super().__init__()
+    def __init__(self, model: str, is_tier_requested: bool = False) -> None:
+        super().__init__(is_tier_requested)
         self._model = model
         self._block_count = 0
         self._block_indexes: dict[int, int] = {}
@@ -172,6 +173,7 @@ class MessageRenderer(Renderer):
         return events + _render_event("content_block_stop", index=index)
 
     def _build_empty_message(self, call: Admitted | Call, usage: MessageUsage) -> MessageResponse:
+        usage.service_tier = self._get_service_tier(call, "standard", "batch")
         return MessageResponse(f"msg_{call.call_id}", call.model or self._model, [], None, usage)
 
 
@@ -227,7 +229,9 @@ def _build_identity(
 ) -> RequestIdentity:
     return RequestIdentity(
         body.model,
-        (EmptyMessageRenderer if body.max_tokens == 0 else MessageRenderer)(body.model),
+        (EmptyMessageRenderer if body.max_tokens == 0 else MessageRenderer)(
+            body.model, bool(body.service_tier)
+        ),
         bool(body.stream),
         partial(conversation.translate_opening, preamble),
         conversation.translate_last_output,

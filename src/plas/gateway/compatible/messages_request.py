@@ -86,9 +86,9 @@ class MessagesRequest(msgspec.Struct, Generic[ItemT], gc=False):
     output_format: OutputFormat | None = None
     chat_template_kwargs: JsonObject | None = None
     context_management: ContextManagement | None = None
+    service_tier: Any = None
     # These fields do not affect the output, and are ignored.
     metadata: Any = None
-    service_tier: Any = None
     cache_control: Any = None
 
 
@@ -123,6 +123,7 @@ def translate_request(
         thinking_budget_tokens=request.thinking.budget_tokens if request.thinking else None,
         disables_thinking=request.thinking is not None and request.thinking.type == "disabled",
         can_lower_max_tokens=True,
+        service_tier=request.service_tier,
         source_api="messages",
     )
 

@@ -4,9 +4,11 @@ from abc import ABC, abstractmethod
 from typing import Annotated
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from plas.gateway.compatible.token_stream import TokenStream
 from plas.gateway.http.exchange import HttpError
+from plas.gateway.prompts import BATCH_TIER
 from plas.gateway.sampling import JsonObject
 from plas.gateway.tool_call_ids import tag_tool_call_id
 from plas.protocol.calls import Admitted, Call, TextDelta
@@ -38,7 +40,9 @@ class Renderer(ABC):
     _channel: int | None = None
     """The channel of the last delta."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_tier_requested: bool) -> None:
+        """`is_tier_requested` is whether the request has a `service_tier`."""
+        self._is_tier_requested = is_tier_requested
         self._sent_texts: dict[int, str] = {}
         self._sent_tools: list[tuple[str, str]] = []
         """The server's ID and the name of each tool call that the stream has started."""
@@ -125,6 +129,14 @@ class Renderer(ABC):
             if text:
                 events += self._extend_channel(channel, 0, text)
         return events + self._render_final_events(call)
+
+    def _get_service_tier(
+        self, call: Admitted | Call, interactive_name: str = "default", batch_name: str = BATCH_TIER
+    ) -> str | UnsetType:
+        """Return the class of the call's program, unless it is the default and not requested."""
+        if call.is_batch:
+            return batch_name
+        return interactive_name if self._is_tier_requested else UNSET
 
     def _repair_arguments(self, arguments: str) -> str:
         """Return what the stream sends for a tool call's whole `arguments`.

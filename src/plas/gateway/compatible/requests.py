@@ -96,7 +96,7 @@ class Api:
         self.create_decoder = create_decoder
         self._decode_identity = decode_identity
         self._array_name = history_search.array_name.decode()
-        names = (self._array_name, "model", "stream", *identifying_names.split())
+        names = (self._array_name, "model", "stream", "service_tier", *identifying_names.split())
         fields = msgspec.defstruct("Fields", [(name, msgspec.Raw, msgspec.Raw()) for name in names])
         self._fields_decoder = msgspec.json.Decoder(fields)
 

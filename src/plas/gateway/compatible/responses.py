@@ -168,6 +168,7 @@ def _build_echo(body: ResponsesRequest[msgspec.Raw], tools: dict[str, OfferedToo
             for name, tool in tools.items()
             if tool.namespace or tool.definition.type != "function"
         },
+        bool(body.service_tier),
     )
 
 

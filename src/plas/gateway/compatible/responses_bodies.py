@@ -94,6 +94,7 @@ class RequestEcho(msgspec.Struct, gc=False, omit_defaults=True):
     tool_choice: str | FunctionChoice = "auto"
     translated_tools: dict[str, tuple[str | None, str, str]] = {}
     """By the name that the model sees, the namespace, name and type of each but plain functions."""
+    is_tier_requested: bool = False
 
 
 class Response(msgspec.Struct, gc=False):
@@ -112,3 +113,4 @@ class Response(msgspec.Struct, gc=False):
     incomplete_details: dict[str, str] | None = None
     tools: list[JsonObject] = []
     object: Literal["response"] = "response"
+    service_tier: str | msgspec.UnsetType = msgspec.UNSET

@@ -85,7 +85,7 @@ class ResponseRenderer(Renderer):
     def __init__(
         self, model: str, echo: RequestEcho, response_id: ResponseId, is_streaming: bool = False
     ) -> None:
-        super().__init__()
+        super().__init__(echo.is_tier_requested)
         self.response_id = response_id
         self._echo = echo
         self._response = Response(
@@ -300,6 +300,7 @@ class ResponseRenderer(Renderer):
         response_id.call_id = call.call_id
         self._response.id, self._response.created_at = response_id.encode(), call.created_unix_s
         self._response.model = call.model or self._response.model
+        self._response.service_tier = self._get_service_tier(call)
 
     def _build_item_id(self, channel: int) -> str:
         is_reasoning = channel == REASONING_CHANNEL

@@ -103,12 +103,12 @@ class ResponsesRequest(msgspec.Struct, Generic[ItemT], gc=False):
     simulation: Simulation | None = None
     truncation: Literal["auto", "disabled"] | None = None
     context_management: Any = None
+    service_tier: Any = None
     # These fields do not affect the output, and are ignored.
     messages: Any = None
     user: Any = None
     metadata: Any = None
     client_metadata: Any = None
-    service_tier: Any = None
     safety_identifier: Any = None
     stream_options: Any = None
 
@@ -192,6 +192,7 @@ def translate_request(
         extensions=extensions,
         retains_prompt=request.store is not False,
         truncates_prompt=request.truncation == "auto",
+        service_tier=request.service_tier,
         source_api="responses",
     )
     if "message.output_text.logprobs" in (request.include or ()):

@@ -36,6 +36,7 @@ class TextRequest(Parameters, kw_only=True):
     stream_options: StreamOptions | None = None
     logprobs: TopLogprobCount | None = None
     return_token_ids: bool | None = None
+    service_tier: Any = None
 
 
 class _StrictTextRequest(TextRequest, forbid_unknown_fields=True):
@@ -59,6 +60,7 @@ class TextCompletion(msgspec.Struct, gc=False):
     usage: ChatUsage
     timing: Timing
     object: Literal["text_completion"] = "text_completion"
+    service_tier: str | UnsetType = UNSET
 
 
 _request_decoder = BodyDecoder(_StrictTextRequest)
@@ -77,6 +79,7 @@ class TextRenderer(ChatRenderer):
                 [_build_choice(call.text, call.finish_reason, decode_token_data(call.token_data))],
                 build_usage(call, decode_details(call.details, call.cached_tokens)),
                 build_timing(call.timing),
+                service_tier=self._get_service_tier(call),
             )
         )
 
@@ -123,7 +126,7 @@ def decode_request(
         raise build_unsupported_error("prompt_embeds", "a call has one prompt of tokens")
     body.max_tokens = body.max_tokens or DEFAULT_MAX_TOKENS
     call = CallInput(messages := _translate_prompt(body), None, body, is_text_completion=True)
-    call.extensions = extensions
+    call.extensions, call.service_tier = extensions, body.service_tier
     if body.logprobs is not None:  # With 0, a server returns the value of the sampled token.
         extensions["logprobs"], call.returns_token_data = body.logprobs, True
     call.request_token_data(return_token_ids=body.return_token_ids)
@@ -147,7 +150,7 @@ def _decode_identity(data: bytes) -> RequestIdentity:
 def _build_identity(body: TextRequest, messages: list[bytes]) -> RequestIdentity:
     """The opening is the whole prompt, so that a common prefix does not select one shard."""
     includes_usage = bool(body.stream_options and body.stream_options.include_usage)
-    renderer = TextRenderer(body.model, includes_usage)
+    renderer = TextRenderer(body.model, includes_usage, bool(body.service_tier))
     return RequestIdentity(
         body.model, renderer, bool(body.stream), lambda _: messages, lambda: None
     )

@@ -1,6 +1,7 @@
 """`GET /v1/usage`: each tenant's durable totals, in all and by model."""
 
 from collections.abc import Iterable
+from typing import Any
 from urllib.parse import parse_qsl
 
 import msgspec
@@ -16,13 +17,18 @@ USAGE_TIMEOUT_S = 10.0
 FILTER_NAMES = ("tenant", "model")
 
 
-class UsageCounters(msgspec.Struct, kw_only=True):
+class ClassUsage(msgspec.Struct, kw_only=True):
     call_count: int
     prompt_tokens: int
     cached_tokens: int
     output_tokens: int
     service_us: int
+
+
+class UsageCounters(ClassUsage, kw_only=True, omit_defaults=True):
     unreported_service_us: int
+    batch: ClassUsage | None = None
+    """The batch programs' part of the totals. It is omitted while they have none."""
 
 
 class ModelUsageBody(UsageCounters):
@@ -95,8 +101,10 @@ def _select_model(records: list[UsageRecord], model: str | None) -> list[UsageRe
 
 
 def _build_tenant_body(tenant: str, records: list[UsageRecord]) -> TenantUsageBody:
-    def sum_counters(selected: Iterable[UsageRecord]) -> dict[str, int]:
-        return msgspec.structs.asdict(sum_usage(selected).get(tenant, TenantUsage()))
+    def sum_counters(selected: Iterable[UsageRecord]) -> dict[str, Any]:
+        totals = msgspec.structs.asdict(sum_usage(selected).get(tenant, TenantUsage()))
+        batch = {name: totals.pop(f"batch_{name}") for name in ClassUsage.__struct_fields__}
+        return totals | {"batch": ClassUsage(**batch) if any(batch.values()) else None}
 
     models = [
         ModelUsageBody(model, **sum_counters(item for item in records if item.model == model))

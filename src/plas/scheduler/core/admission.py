@@ -87,6 +87,8 @@ class Admission:
         pool = model_selection.select_pool(self._pools, program, request)
         call = self._build_call(program, pool, request, now)
         if not program.call_count:
+            settings = self._pools.get_tenant_settings(program.tenant)
+            program.is_batch = request.is_batch or settings.service_class == "batch"
             self._admit_program(program, pool, now)
         else:
             self._admit_further_call(call, pool, now)

@@ -30,6 +30,7 @@ def describe_open_call(call: OpenCall, now: float) -> Call:
         model=record.variant or call.member.model,
         created_unix_s=record.created_unix_s,
         response_id=record.response_id,
+        is_batch=call.program.is_batch,
     )
 
 
@@ -59,6 +60,7 @@ def describe_completed_call(call: OpenCall, report: Finished, now: float) -> Cal
         model=record.variant or call.member.model,
         created_unix_s=record.created_unix_s,
         response_id=record.response_id,
+        is_batch=call.program.is_batch,
     )
 
 

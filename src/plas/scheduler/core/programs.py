@@ -91,6 +91,7 @@ def restore_program(
         alias_models=record.alias_models,
         deleted_part_hashes=record.deleted_part_hashes,
         deleted_indexes=record.deleted_indexes,
+        is_batch=record.is_batch,
     )
 
 

@@ -277,6 +277,7 @@ class RequestHandler:
             rejection_count=program.rejection_count,
             rejected_s=program.rejected_s,
             has_partial_history=program.has_partial_history,
+            is_batch=program.is_batch,
         )
         self._commits.add_reply(peer, state)
 

@@ -166,6 +166,8 @@ class Program(msgspec.Struct, gc=False, eq=False):
     """Its results that can still be abandoned. Until then, no second copy of it is loaded."""
     active_uptime_s: float | None = None
     """The retention clock at its last activity. None stands for the time of its next commit."""
+    is_batch: bool = False
+    """Its service class, which the admission of its first call fixes."""
 
     def get_member(self, model: str = "") -> PoolMember:
         """Return the member for a record's `model`. If that is empty, return the first one."""

@@ -49,7 +49,10 @@ class UsageTotals:
             counted_us = item.attempt.service_us
             charge_us = compute_charge_us(report, item.attempt.ceiling_us) - counted_us
             self._pools[item.usage_origin].add_service(
-                item.tenant, max(0, report.service_us - counted_us), max(0, charge_us)
+                item.tenant,
+                max(0, report.service_us - counted_us),
+                max(0, charge_us),
+                item.is_batch,
             )
 
     def expire_unreported_attempts(self, incarnation: int, held_ids: Container[int] = ()) -> None:
@@ -58,7 +61,7 @@ class UsageTotals:
             if item.attempt.incarnation == incarnation and attempt_id not in held_ids:
                 del self.unreported_attempts[attempt_id]
                 self._pools[item.usage_origin].add_service(
-                    item.tenant, 0, item.attempt.ceiling_us - item.attempt.service_us
+                    item.tenant, 0, item.attempt.ceiling_us - item.attempt.service_us, item.is_batch
                 )
 
     def merge(self, records: list[UsageRecord]) -> None:
@@ -104,12 +107,20 @@ class PoolUsage:
             usage.prompt_tokens += result.prompt_tokens
             usage.cached_tokens += result.cached_tokens
             usage.output_tokens += result.output_tokens
+            if result.is_batch:
+                usage.batch_call_count += 1
+                usage.batch_prompt_tokens += result.prompt_tokens
+                usage.batch_cached_tokens += result.cached_tokens
+                usage.batch_output_tokens += result.output_tokens
 
-    def add_service(self, tenant: str, service_us: int, charge_us: int) -> None:
+    def add_service(
+        self, tenant: str, service_us: int, charge_us: int, is_batch: bool = False
+    ) -> None:
         """Count the reported `service_us` of work that cannot have exceeded `charge_us`."""
         if service_us or charge_us:
             usage = self._mark_changed(tenant).usage
             usage.service_us += service_us
+            usage.batch_service_us += service_us * is_batch
             usage.unreported_service_us += max(0, charge_us - service_us)
 
     def find_record(self, tenant: str) -> UsageRecord | None:

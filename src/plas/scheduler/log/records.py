@@ -193,6 +193,7 @@ class ProgramRecord(Record):
     deleted_part_hashes: bytes = b""
     has_partial_history: bool = False
     deleted_indexes: frozenset[int] = frozenset()
+    is_batch: bool = False
 
 
 class ProgramSnapshot(Record):
@@ -269,6 +270,7 @@ class UnreportedAttempt(Record):
     attempt: AttemptRecord
     usage_origin: int
     """That of the attempt's pool."""
+    is_batch: bool = False
 
 
 class PoolRecord(Record):

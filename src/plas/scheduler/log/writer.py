@@ -367,4 +367,5 @@ def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
         deleted_part_hashes=program.deleted_part_hashes,
         has_partial_history=program.has_partial_history,
         deleted_indexes=program.deleted_indexes,
+        is_batch=program.is_batch,
     )

@@ -31,7 +31,7 @@ class PoolAdmission:
         self, program: Program, pool: ModelPool, is_retry: bool, now: float
     ) -> tuple[ModelPool, Rejection] | None:
         """Return the first pool that rejects a program whose first call is for `pool`, if any."""
-        tenant, pools = program.tenant, [pool]
+        tenant, is_batch, pools = program.tenant, program.is_batch, [pool]
         self._expire_links(now)
         if (tenant, pool.model) in self._linked_at:
             # A model without engines is left out, so that its outage rejects no other's program.
@@ -44,10 +44,12 @@ class PoolAdmission:
             )
         for checked in pools:
             rejection = checked.tenant_limits.check_new_program(tenant, now)
-            if rejection := rejection or checked.policy.check_admission(tenant, is_retry, now):
+            if rejection := rejection or checked.policy.check_admission(
+                tenant, is_retry, now, is_batch
+            ):
                 return checked, rejection
         for checked in pools:
-            checked.policy.record_admission(tenant, is_retry)
+            checked.policy.record_admission(tenant, is_retry, is_batch)
         program.admissions = {checked.model: True for checked in pools}
         return None
 
@@ -62,11 +64,11 @@ class PoolAdmission:
         for model in (*program.members, pool.model):
             self._link_model(program.tenant, model, now)
         is_retry = pool.model in admissions
-        rejection = pool.policy.check_admission(program.tenant, is_retry, now)
+        rejection = pool.policy.check_admission(program.tenant, is_retry, now, program.is_batch)
         admissions[pool.model] = rejection is None
         if rejection is not None:
             return rejection.retry_after_s
-        pool.policy.record_admission(program.tenant, is_retry)
+        pool.policy.record_admission(program.tenant, is_retry, program.is_batch)
         return None
 
     def _link_model(self, tenant: str, model: str, now: float) -> None:

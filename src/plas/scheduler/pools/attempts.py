@@ -196,7 +196,9 @@ class Attempts:
         program, record = attempt.program, attempt.record
         program.settled_service_us += charge_us
         is_pending = record.attempt_id in self._usage.totals.unreported_attempts
-        self._usage.add_service(program.tenant, record.service_us, 0 if is_pending else charge_us)
+        self._usage.add_service(
+            program.tenant, record.service_us, 0 if is_pending else charge_us, program.is_batch
+        )
         del program.attempts[record.attempt_id]
         link = self._hosts.by_incarnation.get(record.incarnation)
         if link is not None:
@@ -211,7 +213,7 @@ class Attempts:
         """Keep counting the usage of an attempt that is settled before its engine reports."""
         record, tenant = attempt.record, attempt.program.tenant
         if record.incarnation in self._hosts.by_incarnation:
-            item = UnreportedAttempt(tenant, record, self._usage.origin)
+            item = UnreportedAttempt(tenant, record, self._usage.origin, attempt.program.is_batch)
             self._usage.totals.unreported_attempts[record.attempt_id] = item
 
     def _load_prompt(self, call: OpenCall, dispatch: Dispatch) -> None:

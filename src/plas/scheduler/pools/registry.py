@@ -20,6 +20,7 @@ ATTACH_TIMEOUT_S = 1.0
 """Wall seconds after a takeover in which a pool without engines still admits new programs."""
 ENGINE_START_TIMEOUT_S = 30.0
 """The same after a retired model is served again, when `plas up` starts its engines."""
+DEFAULT_TENANT_SETTINGS = TenantSettings()
 
 logger = logging.getLogger(__name__)
 
@@ -146,6 +147,9 @@ class ModelPools:
         self._tenants = tenants, shard_share
         for pool in self:
             self._configure_tenants(pool, now)
+
+    def get_tenant_settings(self, tenant: str) -> TenantSettings:
+        return self._tenants[0].get(tenant, DEFAULT_TENANT_SETTINGS)
 
     def tick(self, now: float) -> None:
         for pool in self:
