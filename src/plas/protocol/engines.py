@@ -269,6 +269,19 @@ class Progress(Work):
     """An estimate for the open request of a real server, which reports it only at the end."""
 
 
+class Preview(Message):
+    """An `OutputDelta` that extends a channel which a `Progress` has started.
+
+    Most reads of a real server's stream yield only this. Their work is in the next `Progress`.
+    """
+
+    attempt_id: int
+    channel: int
+    offset: int
+    text: str
+    output_tokens: int
+
+
 CONTEXT_OVERFLOW_PREFIX = "context_limit_exceeded: "
 """Starts the cause of a failure if the prompt exceeds the engine's context length."""
 
@@ -443,7 +456,7 @@ EngineCommand = (
     | OfferContext
     | LoadContext
 )
-EngineReport = Progress | Finished | EngineStatus | ContextOffered | PromptCounted
+EngineReport = Progress | Preview | Finished | EngineStatus | ContextOffered | PromptCounted
 AttachmentCommand = AttachEngine | DetachEngine
 HostCommand = EngineCommand | AttachmentCommand | Acknowledge | Drained | Poll | CountPrompt
 HostReport = (
