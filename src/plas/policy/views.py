@@ -8,6 +8,7 @@ from collections.abc import Collection, Mapping
 from typing import Protocol
 
 from plas.protocol.engines import EngineShare, EngineSpec, Sampling
+from plas.protocol.tiers import StoredContext
 
 
 class EngineHandle(Protocol):
@@ -72,6 +73,8 @@ class OpenCall(Protocol):
     prompt_tokens: int
     parent_tokens: int
     """How many of `prompt_tokens` come from an earlier call of the program."""
+    stored: StoredContext | None
+    """The policy can set this for the engine of its next `start_attempt`."""
     is_streaming: bool
     runnable_at: float
     wait_started_at: float

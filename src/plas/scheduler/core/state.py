@@ -6,6 +6,7 @@ import msgspec
 
 from plas.protocol.calls import PromptKey, Wait
 from plas.protocol.engines import WHOLE_ENGINE, EngineShare, EngineSpec, EngineStatus
+from plas.protocol.tiers import StoredContext
 from plas.scheduler.log.records import (
     AbandonmentRecord,
     AttemptRecord,
@@ -188,6 +189,8 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     prompt_tokens: int = 0
     parent_tokens: int = 0
     """How many of `prompt_tokens` come from an earlier call of the program."""
+    stored: StoredContext | None = None
+    """What the policy knows of the prompt's earlier uses. With None, only the parent counts."""
     parent_text_bytes: int = 0
     """The size of the stored input of its ancestors."""
     runnable_at: float = 0.0

@@ -25,6 +25,7 @@ from plas.protocol.engines import (
 )
 from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
 from plas.protocol.settings import Limits
+from plas.protocol.tiers import StoredContext
 from plas.scheduler.core.commits import CommitQueue, encode_record
 from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.prompt_read import plan_prompt_reads
@@ -116,6 +117,11 @@ class Attempts:
         attempt.started_at = now
         call.attempt = program.attempts[attempt_id] = link.attempts[attempt_id] = attempt
         engine.attempt_count += 1
+        stored = call.stored or StoredContext(
+            call.parent_tokens,
+            now - program.last_active_at,
+            call.member.last_engine == engine.spec.name,
+        )
         call.member.last_engine = engine.spec.name
         self._counters.attempts_started += 1
         self._commits.mark_changed(program)
@@ -139,6 +145,7 @@ class Attempts:
             discarded_count=call.discarded_count,
             model_name=record.model_name,
             variant=record.variant,
+            stored=stored,
         )
         if engine.spec.host_tier is not None and not engine.spec.is_server:
             dispatch.transfer_tokens = self.transfers.request_context(call, engine, attempt_id)
