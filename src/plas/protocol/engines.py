@@ -118,7 +118,8 @@ class Dispatch(Command):
     priority: Priority = BACKGROUND_PRIORITY
 
     prompt_parts: bytes = b""
-    """For a real server, `Prompt.parts` as msgpack. If it is empty, the host sends `GetPrompt`."""
+    """For a real server, the `Prompt.parts` after the prompt of `base_attempt_id`, as msgpack.
+    If it is empty, or the host no longer has that prompt, the host sends `GetPrompt`."""
     transfer_tokens: int = 0
     """The leading prompt tokens for which a `LoadContext` is expected to follow."""
     discarded_count: int = 0
@@ -129,6 +130,8 @@ class Dispatch(Command):
     """`model_name`, if it is known to be one of some engine's `EngineSpec.variants`."""
     stored: StoredContext = NO_STORED_CONTEXT
     """For a real server, the part of the prompt that its tiers can hold."""
+    base_attempt_id: int = 0
+    """An earlier attempt of the program on this host and in this generation, or 0."""
 
 
 class Grant(Command):
@@ -170,6 +173,13 @@ class ReleaseContext(Command):
     """It still needs the contexts with which this prompt begins."""
     frees_host: bool = False
     """Whether the copies in host memory are released too."""
+
+
+class DropPrompts(Message):
+    """The program has left the shard's memory, so the host must keep none of its text."""
+
+    tenant: str
+    program_id: str
 
 
 class ReturnCalls(Command):
@@ -458,7 +468,9 @@ EngineCommand = (
 )
 EngineReport = Progress | Preview | Finished | EngineStatus | ContextOffered | PromptCounted
 AttachmentCommand = AttachEngine | DetachEngine
-HostCommand = EngineCommand | AttachmentCommand | Acknowledge | Drained | Poll | CountPrompt
+HostCommand = (
+    EngineCommand | AttachmentCommand | Acknowledge | Drained | Poll | CountPrompt | DropPrompts
+)
 HostReport = (
     EngineReport | EngineJoined | EngineShare | EngineDraining | EngineFailed | Snapshot | Polled
 )
