@@ -27,6 +27,9 @@ TEMPLATE_TOKENS = 2048
 MESSAGE_TEMPLATE_TOKENS = 32
 RENDERED_JSON_RATIO = 3
 """A template can print JSON with indentation and with escapes for non-ASCII characters."""
+POINTER_BYTES = 8
+ITEM_OVERHEAD_BYTES = 512
+"""A `msgspec.Raw`, and the views through which it refers to its part."""
 
 
 class InvalidPromptError(Exception):
@@ -113,47 +116,107 @@ def split_messages(messages: msgspec.Raw) -> list[msgspec.Raw]:
     return _array_decoder.decode(b"[%b]" % messages)
 
 
-@raise_as_invalid_prompt()
+class AssembledPrompt(msgspec.Struct, gc=False):
+    """The result of a prompt's parts. It never changes, so further prompts can extend it."""
+
+    is_vllm: bool = False
+    """The encoding of an output depends on this."""
+    shared_messages: list[msgspec.Raw] = []
+    """The first `item_count` are its `Conversation.messages`. An extension can append others."""
+    item_count: int = 0
+    tools: msgspec.Raw | None = None
+    message_count: int = 0
+    message_bytes: int = 0
+    json_bytes: int = 0
+    """Of the JSON in the messages that a template renders again."""
+    has_media: bool = False
+    has_media_uuid: bool = False
+    needs_adaptation: bool = False
+    new_bytes: int = 0
+    """The memory that it does not share with its base."""
+
+
 def assemble_conversation(
     parts: list[PromptPart], options: bytes, is_vllm: bool = False
 ) -> Conversation:
     """Raises `InvalidPromptError`."""
-    conversation = Conversation(options=_options_decoder.decode(options) if options else {})
+    return build_conversation(extend_prompt(AssembledPrompt(is_vllm), parts), options)
+
+
+@raise_as_invalid_prompt()
+def extend_prompt(base: AssembledPrompt, parts: list[PromptPart]) -> AssembledPrompt:
+    """Raises `InvalidPromptError`. The cost depends only on `parts`, unless the chain branches."""
+    prompt = msgspec.structs.replace(base, new_bytes=0)
+    if len(base.shared_messages) > base.item_count:
+        _copy_messages(prompt, base.item_count)
+    for part in parts:
+        _append_content(prompt, decompress_content(part.content).strip())
+        if part.output is not None:
+            _append_output(prompt, part.output)
+    prompt.item_count = len(prompt.shared_messages)
+    return prompt
+
+
+@raise_as_invalid_prompt()
+def build_conversation(prompt: AssembledPrompt, options: bytes) -> Conversation:
+    """Raises `InvalidPromptError`."""
+    conversation = Conversation(
+        prompt.shared_messages[: prompt.item_count],
+        prompt.tools,
+        _options_decoder.decode(options) if options else {},
+        has_media_uuid=prompt.has_media_uuid,
+        needs_adaptation=prompt.needs_adaptation,
+    )
     if conversation.options.pop(DISABLE_THINKING_OPTION, None) is not None:
         conversation.disables_thinking = conversation.needs_adaptation = True
-    template_tokens, json_bytes, has_media = TEMPLATE_TOKENS, len(options), False
-    for part in parts:
-        content = decompress_content(part.content).strip()
-        outlines = _outline_decoder.decode(content)
-        has_tools = False
-        for outline in outlines:
-            json_bytes += len(outline.tool_calls) + len(outline.tool_changes)
-            conversation.needs_adaptation |= outline.source_api is not None
-            if outline.role == TOOLS_ROLE:
-                has_tools = True
-                is_empty = not _array_decoder.decode(outline.content)
-                conversation.tools = None if is_empty else outline.content
-            elif memoryview(outline.content)[0] == ord("["):
-                content_parts = _content_decoder.decode(outline.content)
-                has_media |= any(content_part.type != "text" for content_part in content_parts)
-                conversation.has_media_uuid |= any(item.uuid is not None for item in content_parts)
-        if has_tools:
-            messages = zip(_array_decoder.decode(content), outlines, strict=True)
-            conversation.messages += [raw for raw, item in messages if item.role != TOOLS_ROLE]
-        elif outlines:
-            conversation.messages.append(msgspec.Raw(memoryview(content)[1:-1]))
-        if part.output is not None:
-            conversation.messages.append(_encode_output(part.output, is_vllm))
-            if decode_details(part.output.details, 0).is_continuation:
-                _join_continuation(conversation.messages)
-            json_bytes += len(part.output.tool_calls)
-        template_tokens += MESSAGE_TEMPLATE_TOKENS * (len(outlines) + 1)
     # A token covers at least one byte of text. The size of a media part bounds nothing.
-    if not (has_media or conversation.has_media_uuid):
-        json_bytes += len(conversation.tools or b"")
-        text_bytes = sum(map(len, conversation.messages)) + RENDERED_JSON_RATIO * json_bytes
+    if not (prompt.has_media or prompt.has_media_uuid):
+        json_bytes = prompt.json_bytes + len(options) + len(prompt.tools or b"")
+        template_tokens = TEMPLATE_TOKENS + MESSAGE_TEMPLATE_TOKENS * (prompt.message_count + 1)
+        text_bytes = prompt.message_bytes + RENDERED_JSON_RATIO * json_bytes
         conversation.max_prompt_tokens = template_tokens + text_bytes
     return conversation
+
+
+def _copy_messages(prompt: AssembledPrompt, item_count: int) -> None:
+    prompt.shared_messages = prompt.shared_messages[:item_count]
+    prompt.new_bytes += POINTER_BYTES * item_count
+
+
+def _append_content(prompt: AssembledPrompt, content: bytes) -> None:
+    outlines = _outline_decoder.decode(content)
+    has_tools = False
+    for outline in outlines:
+        prompt.json_bytes += len(outline.tool_calls) + len(outline.tool_changes)
+        prompt.needs_adaptation |= outline.source_api is not None
+        if outline.role == TOOLS_ROLE:
+            has_tools = True
+            prompt.tools = outline.content if _array_decoder.decode(outline.content) else None
+        elif memoryview(outline.content)[0] == ord("["):
+            content_parts = _content_decoder.decode(outline.content)
+            prompt.has_media |= any(item.type != "text" for item in content_parts)
+            prompt.has_media_uuid |= any(item.uuid is not None for item in content_parts)
+    items = [msgspec.Raw(memoryview(content)[1:-1])] if outlines else []
+    if has_tools:
+        messages = zip(_array_decoder.decode(content), outlines, strict=True)
+        items = [raw for raw, outline in messages if outline.role != TOOLS_ROLE]
+    prompt.shared_messages += items
+    prompt.message_count += len(outlines)
+    prompt.message_bytes += sum(map(len, items))
+    prompt.new_bytes += len(content) + ITEM_OVERHEAD_BYTES * len(items)
+
+
+def _append_output(prompt: AssembledPrompt, output: Call) -> None:
+    prompt.shared_messages.append(message := _encode_output(output, prompt.is_vllm))
+    prompt.message_count += 1
+    prompt.message_bytes += len(message)
+    prompt.new_bytes += len(message) + ITEM_OVERHEAD_BYTES
+    prompt.json_bytes += len(output.tool_calls)
+    if decode_details(output.details, 0).is_continuation:
+        _copy_messages(prompt, len(prompt.shared_messages))
+        prompt.new_bytes += sum(map(len, prompt.shared_messages[-2:]))
+        _join_continuation(prompt.shared_messages)
+        prompt.message_bytes = sum(map(len, prompt.shared_messages))
 
 
 def _join_continuation(messages: list[msgspec.Raw]) -> None:

@@ -17,7 +17,12 @@ from plas.engine.adapter.client import (
     ServerClient,
     ServerError,
 )
-from plas.engine.adapter.conversation import InvalidPromptError, assemble_conversation
+from plas.engine.adapter.conversation import (
+    AssembledPrompt,
+    InvalidPromptError,
+    build_conversation,
+    extend_prompt,
+)
 from plas.engine.adapter.discovery import probe_cache_salt
 from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.fleet_model import FleetModel
@@ -192,22 +197,28 @@ class Enrolment:
                 if self._info.needs_tenant_marker:
                     logger.warning("%s %s", self.engine.spec.name, self._info.warnings[-1])
 
+    async def _receive_parts(self, dispatch: Dispatch) -> tuple[AssembledPrompt, list[PromptPart]]:
+        """Return a prompt that the host has, and the parts that the call adds to it."""
+        # The host keeps the dispatch until it is acknowledged.
+        encoded_parts, dispatch.prompt_parts = dispatch.prompt_parts, b""
+        empty_prompt = AssembledPrompt(self._info.kind == "vllm")
+        base = self._host.prompts.find_base(dispatch) if dispatch.base_attempt_id else empty_prompt
+        if encoded_parts and base is not None and base.is_vllm == empty_prompt.is_vllm:
+            return base, _decode_prompt_parts(encoded_parts)
+        return empty_prompt, (await self._host.fetch_prompt(dispatch)).parts
+
     async def _load_conversation(self, dispatch: Dispatch) -> None:
         attempt_id = dispatch.attempt_id
         if not dispatch.sampling.shares_cache:
             self._expects_isolation.set()
-        if dispatch.prompt_parts:
-            parts = _decode_prompt_parts(dispatch.prompt_parts)
-            dispatch.prompt_parts = b""  # The host keeps the dispatch until it is acknowledged.
-        else:
-            parts = (await self._host.fetch_prompt(dispatch)).parts
+        base, parts = await self._receive_parts(dispatch)
         if self._model.is_variant(self._info, dispatch.model_name):
             dispatch.variant = dispatch.model_name
         if self._reject_unlisted_variant(dispatch):
             return
         try:
-            is_vllm = self._info.kind == "vllm"
-            conversation = assemble_conversation(parts, dispatch.sampling.options, is_vllm)
+            prompt = extend_prompt(base, parts)
+            conversation = build_conversation(prompt, dispatch.sampling.options)
             if dispatch.sampling.is_text_completion:
                 conversation.join_text_prompt()
             conversation.variant_model = self._info.variants.get(dispatch.variant, "")

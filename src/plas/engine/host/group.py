@@ -4,6 +4,7 @@ import heapq
 import math
 from collections.abc import Callable, Iterable
 
+from plas.engine.host.prompt_cache import PromptCache
 from plas.engine.interface import Engine, PromptCounter
 from plas.protocol.engines import (
     Abort,
@@ -13,6 +14,7 @@ from plas.protocol.engines import (
     CountPrompt,
     Dispatch,
     Drained,
+    DropPrompts,
     EngineDraining,
     EngineFailed,
     EngineJoined,
@@ -56,6 +58,7 @@ class EngineGroup:
         time_scale: float,
         send: Callable[[Hello | ReportFrame], None],
         cell: int = 0,
+        prompts: PromptCache | None = None,
     ) -> None:
         self.cell = cell
         self.shard = shard
@@ -76,6 +79,7 @@ class EngineGroup:
         self._incarnation = incarnation
         self._time_scale = time_scale
         self._send = send
+        self._prompts = prompts or PromptCache(0)
         self.results: dict[int, Finished] = {}
         self._streaming_engines: dict[int, int] = {}
         """The engine index of each streaming attempt in `dispatches`, by attempt ID."""
@@ -184,7 +188,7 @@ class EngineGroup:
 
     def handle_owner_change(self, is_connected: bool, now: float) -> None:
         self.advance(now)
-        self.is_attached = False
+        self._detach()
         if is_connected:
             self._send_hello()
         else:
@@ -263,7 +267,7 @@ class EngineGroup:
         self._leaseless_tick_count = self._leaseless_tick_count + 1 if self.is_suspended else 0
         self.is_available = not self.is_suspended or (self.is_available and not self.has_failed())
         if now - self._last_received_at > HOST_LEASE_S * self._time_scale:
-            self.is_attached = False
+            self._detach()
         if not self.is_attached:
             self._send_hello()
             return
@@ -298,7 +302,13 @@ class EngineGroup:
             ReportFrame(self.shard, self._host, self.generation, self._sent_count - 1, now, reports)
         )
 
+    def _detach(self) -> None:
+        if self.is_attached:
+            self.is_attached = False
+            self._prompts.discard_owner(self)  # A `DropPrompts` can now be lost.
+
     def _attach(self, generation: int, now: float) -> None:
+        self._detach()
         self.generation, self.is_attached = generation, True
         self._sent_count, self._received_count, self._last_received_at = 0, 1, now
         attempts: list[Progress | Finished] = []
@@ -320,8 +330,11 @@ class EngineGroup:
     def _handle_command(self, command: HostCommand, now: float) -> None:
         if isinstance(command, Acknowledge):
             if self.results.pop(command.attempt_id, None) is not None:
-                del self.dispatches[command.attempt_id]
+                self._prompts.mark_used(self.dispatches.pop(command.attempt_id))
                 self._streaming_engines.pop(command.attempt_id, None)
+            return
+        if isinstance(command, DropPrompts):
+            self._prompts.discard_program(command.tenant, command.program_id)
             return
         engine = self.engines.get(command.engine)
         if isinstance(command, Drained):

@@ -13,6 +13,7 @@ from plas.engine.host.attachments import Attachments
 from plas.engine.host.cell_links import CellLinks
 from plas.engine.host.group import EngineGroup
 from plas.engine.host.ledger import LEDGER_INTERVAL_S, Ledger
+from plas.engine.host.prompt_cache import PromptCache
 from plas.engine.interface import Engine, ShareableEngine, SuspectableEngine
 from plas.protocol.calls import AnyReply, GetPrompt, Prompt
 from plas.protocol.engines import (
@@ -61,6 +62,7 @@ class EngineHost:
         self._initial_shard_count = config.get_shard_count(cell) or 1
         self._cell = cell
         self.is_draining = False
+        self.prompts = PromptCache(config.limits.host_prompt_bytes)
         self.clock = ModelClock(config.time_scale)
         self._alarm = Alarm(self.clock, self._advance_groups, FLUSH_INTERVAL_S)
         self._links = CellLinks(config, cell, self._handle_message, self._handle_owner_change)
@@ -241,7 +243,10 @@ class EngineHost:
 
     def _create_group(self, shard: ShardAddress) -> EngineGroup:
         send, time_scale = partial(self._send, shard), self.clock.time_scale
-        return EngineGroup(shard[1], self.name, self._incarnation, time_scale, send, shard[0])
+        cell, index = shard
+        return EngineGroup(
+            index, self.name, self._incarnation, time_scale, send, cell, self.prompts
+        )
 
     def _update_groups(self, now: float) -> None:
         """Start and stop the heartbeats of groups, and the connections to their cells."""
