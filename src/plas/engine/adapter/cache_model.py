@@ -1,19 +1,23 @@
 """Which contexts a server has cached: by its KV events, or else by a model of LRU eviction.
 
-A context in host memory counts as cached, because loading it costs far less than recomputing it.
+The model holds the device's contexts, and `TierLearner` predicts which others the server loads.
 """
 
+import math
 import statistics
+from typing import NamedTuple
 
 import msgspec
 from xxhash import xxh3_128_hexdigest
 
 from plas.engine.adapter.kv_events import (
+    HOST_MEDIUM,
     AllBlocksCleared,
     BlockStored,
     BlockTracker,
     KvEvent,
 )
+from plas.engine.adapter.tier_learner import Lookup, TierLearner
 from plas.engine.simulated.prefix_cache import EVICT_FIRST, Node, Owner, PrefixCache
 from plas.protocol.engines import Dispatch, EngineStatus
 from plas.protocol.segments import count_tokens
@@ -30,6 +34,17 @@ def build_session_id(tenant: str, program_id: str) -> str:
     return xxh3_128_hexdigest(msgspec.msgpack.encode((tenant, program_id)))
 
 
+class PromptMatch(NamedTuple):
+    """Estimates of the server's counts for a request that is sent now."""
+
+    prompt_tokens: int
+    cached_tokens: int
+    """Those on the device, and those that the server is expected to load."""
+    pinned_tokens: int
+    """Those that open requests use."""
+    lookup: Lookup | None
+
+
 class CacheModel:
     """Counts tokens as prompt segments do, and converts the server's counts by `token_ratio`."""
 
@@ -39,6 +54,7 @@ class CacheModel:
 
         It is the median of the latest tenants' ratios, so that one tenant's prompts cannot set it.
         """
+        self.tiers = TierLearner()
         self._ratios_by_tenant: dict[str, float] = {}
         self._blocks = BlockTracker()
         self._cache_tokens = cache_tokens
@@ -56,9 +72,22 @@ class CacheModel:
             del sessions[next(iter(sessions))]
         return session_id
 
-    def match_prefix(self, dispatch: Dispatch) -> tuple[int, int]:
-        """Return how many leading tokens of the prompt are cached, and how many are in use."""
-        return self._cache.match_prefix(dispatch.prompt)
+    def match_prompt(self, dispatch: Dispatch, now: float) -> PromptMatch:
+        device_tokens, pinned_tokens = self._cache.match_prefix(dispatch.prompt)
+        ratio, lookup = self.token_ratio, None
+        prompt_tokens = math.ceil(ratio * dispatch.prompt_tokens) or 1
+        cached_tokens = int(ratio * device_tokens)
+        # What an open request has pinned, it loads or computes for this one too.
+        if dispatch.stored.token_count > pinned_tokens:
+            start_tokens = int(ratio * max(device_tokens, pinned_tokens))
+            end_tokens = min(int(ratio * dispatch.stored.token_count), prompt_tokens - 1)
+            lookup = self.tiers.plan_lookup(dispatch.stored, start_tokens, end_tokens, now)
+        if lookup is not None:
+            cached_tokens = lookup.start_tokens + lookup.loaded_tokens
+        elif self.tiers.estimate.has_local_tier:
+            stored_tokens = max(pinned_tokens, dispatch.stored.token_count)
+            cached_tokens = max(cached_tokens, int(ratio * stored_tokens))
+        return PromptMatch(prompt_tokens, cached_tokens, int(ratio * pinned_tokens), lookup)
 
     def count_pinned_tokens(self) -> int:
         """Return the server's count of the cache tokens that open requests use."""
@@ -70,8 +99,7 @@ class CacheModel:
         node = self._cache.pin(dispatch.prompt, dispatch.prompt_tokens, owner)
         self._context_tokens += dispatch.prompt_tokens
         self._evicted.pop(owner, None)
-        capacity_tokens = max(self._cache_tokens, self._blocks.count_host_tokens())
-        self._evict_excess(int(capacity_tokens / self.token_ratio))
+        self._evict_excess(int(self._cache_tokens / self.token_ratio))
         return node
 
     def record_prefill(self, node: Node) -> None:
@@ -109,7 +137,7 @@ class CacheModel:
                 owners = self._blocks.remove_blocks(event)
                 self._record_evictions(owners)
                 for owner in owners:
-                    if owner in self._evicted:
+                    if event.medium != HOST_MEDIUM:
                         self._cache.set_eviction_key(owner, EVICT_FIRST)
 
     def reset_events(self) -> None:
@@ -132,6 +160,8 @@ class CacheModel:
 
     def _record_evictions(self, owners: list[Owner]) -> None:
         """Record those of `owners` for which no event shows a context in any medium."""
+        if self.tiers.estimate.has_local_tier and not self._blocks.has_host_events():
+            return  # The tier keeps what the device evicts, and nothing shows for how long.
         for owner in owners:
             if not self._blocks.has_context(owner):
                 self._evicted[owner] = None

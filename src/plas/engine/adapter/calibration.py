@@ -34,6 +34,8 @@ IDLE_INTERVAL_S = 30.0
 once would get no calls, and so no new samples."""
 MAX_ERROR = 4096.0
 """Beyond this error, the server counts as unmeasured."""
+PREDICTION_ERROR = 0.05
+"""The relative error of a predicted duration."""
 
 Terms = tuple[float, float, float, float]
 """Seconds of step overhead, prefill, decoded sequences and their contexts, at the initial speed."""
@@ -123,15 +125,14 @@ class Calibration:
         end, duration_s = self.build_mark(output_tokens, now), now - start.time
         step_count = end.output_tokens - start.output_tokens
         if duration_s > 0 and step_count > 0:
-            terms = self._compute_terms(
-                step_count,
-                end.prefill_ps - start.prefill_ps,
-                step_count * (end.sequence_s - start.sequence_s) / duration_s,
-                step_count * (end.context_token_s - start.context_token_s) / duration_s,
-            )
-            self._add_sample(terms, duration_s, now)
+            self._add_sample(self._compute_interval_terms(start, step_count, now), duration_s, now)
             self.next_sample_at = now + self._get_interval_s()
         return end
+
+    def predict_interval_s(self, start: Mark, step_count: float, now: float) -> tuple[float, float]:
+        """Return the time that the work since `start` should have taken, and that of prefills."""
+        terms = self._compute_interval_terms(start, step_count, now)
+        return self._predict_s(terms), terms[1] * self._factors[1]
 
     def record_idleness(self, now: float) -> None:
         if now - self._updated_at >= IDLE_INTERVAL_S * self._time_scale:
@@ -155,6 +156,18 @@ class Calibration:
         share = min(1.0, (len(self._samples) + 1) / WARMUP_SAMPLE_COUNT)
         return share * SAMPLE_INTERVAL_S * self._time_scale
 
+    def _predict_s(self, terms: Terms) -> float:
+        return sum(term * factor for term, factor in zip(terms, self._factors, strict=True))
+
+    def _compute_interval_terms(self, start: Mark, step_count: float, now: float) -> Terms:
+        steps_per_s = step_count / (now - start.time) if now > start.time else 0.0
+        return self._compute_terms(
+            step_count,
+            self._prefill_ps - start.prefill_ps,
+            steps_per_s * (self.sequence_s - start.sequence_s),
+            steps_per_s * (self.context_token_s - start.context_token_s),
+        )
+
     def _compute_terms(
         self, step_count: float, prefill_ps: int, decode_tokens: float, context_tokens: float
     ) -> Terms:
@@ -169,8 +182,7 @@ class Calibration:
     def _add_sample(self, terms: Terms, duration_s: float, now: float) -> None:
         if duration_s <= 0:
             return
-        predicted_s = sum(term * factor for term, factor in zip(terms, self._factors, strict=True))
-        shorter_s, longer_s = sorted((predicted_s, duration_s))
+        shorter_s, longer_s = sorted((self._predict_s(terms), duration_s))
         if longer_s > MIN_ERROR_S * self._time_scale:
             is_outlier = longer_s > CHANGE_RATIO * shorter_s
             self._outlier_count = self._outlier_count + 1 if is_outlier else 0

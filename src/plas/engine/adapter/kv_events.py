@@ -73,7 +73,6 @@ class BlockTracker:
     def __init__(self) -> None:
         self._device = NewestBlocks()
         self._host = NewestBlocks()
-        self._host_block_count = self._block_tokens = 0
         self._ignored_groups: set[int | None] = set()
         self._device_owners: dict[BlockHash, Owner] | None = None
         """Events of host memory name no session, so from the first one on all blocks are kept."""
@@ -81,9 +80,8 @@ class BlockTracker:
     def has_context(self, owner: Owner) -> bool:
         return owner in self._device.by_owner or owner in self._host.by_owner
 
-    def count_host_tokens(self) -> int:
-        """Return a lower bound, because one hash in host memory can stand for several blocks."""
-        return self._host_block_count * self._block_tokens
+    def has_host_events(self) -> bool:
+        return self._device_owners is not None
 
     def store_blocks(self, event: BlockStored, owner: Owner | None) -> None:
         """Apply `event`, whose session belongs to `owner`."""
@@ -94,12 +92,10 @@ class BlockTracker:
             return
         newest_hash = event.block_hashes[-1]
         if event.medium in DEVICE_MEDIA and owner is not None:
-            self._block_tokens = event.block_size
             self._device.store_block(newest_hash, owner)
             if self._device_owners is not None:
                 self._device_owners.update(dict.fromkeys(event.block_hashes, owner))
         elif event.medium == HOST_MEDIUM:
-            self._host_block_count += len(event.block_hashes)
             if self._device_owners is None:
                 self._device_owners = {block: key for key, block in self._device.by_owner.items()}
             if (owner := owner or self._device_owners.get(newest_hash)) is not None:
@@ -110,7 +106,6 @@ class BlockTracker:
         if event.group_idx in self._ignored_groups:
             return []
         if event.medium == HOST_MEDIUM:
-            self._host_block_count = max(0, self._host_block_count - len(event.block_hashes))
             return self._host.remove_blocks(event.block_hashes)
         if event.medium not in DEVICE_MEDIA:
             return []

@@ -4,15 +4,18 @@ An opaque request shows no token before it ends, so the cost model predicts its 
 """
 
 import math
+from bisect import insort
 from collections.abc import Collection
+from operator import attrgetter
 
 import msgspec
 
 from plas.engine.adapter.attempt import Attempt
 from plas.engine.adapter.cache_model import CacheModel
-from plas.engine.adapter.calibration import CHANGE_RATIO, Calibration, Mark
+from plas.engine.adapter.calibration import CHANGE_RATIO, PREDICTION_ERROR, Calibration, Mark
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.slots import QUEUED_DELAY_S, SlotLimit
+from plas.engine.adapter.tier_learner import Delay, Lookup
 from plas.engine.simulated.prefix_cache import Node
 from plas.protocol.cost_model import MAX_STEP_TOKENS, PS_PER_S
 from plas.protocol.engines import EngineSpec
@@ -27,9 +30,11 @@ PREFILL_MARGIN = 4.0
 """A prefill can take this many times its predicted duration before it counts as a wait."""
 SGLANG_REPORT_STEP_COUNT = 15
 """By default, SGLang updates its load report only after this many decode steps."""
+MAX_LOAD_SHARE = 0.05
+"""The duration of a request calibrates the cost model only if a load takes less of it."""
 
 
-class OpenRequest(msgspec.Struct):
+class OpenRequest(msgspec.Struct, eq=False):
     attempt: Attempt
     node: Node
     prompt_tokens: int
@@ -37,6 +42,9 @@ class OpenRequest(msgspec.Struct):
     """Estimates of the server's counts."""
     shared_tokens: int
     """The leading part of `Dispatch.prompt_tokens` that earlier requests have brought."""
+    lookup: Lookup | None
+    loaded_at: float
+    """The predicted end of its load, or `sent_at`."""
     sent_at: float
     received_at: float
     """The time of the latest token, or `sent_at`."""
@@ -85,7 +93,7 @@ class OpenRequests:
         """The predicted time of all prefills that the server has completed."""
         self._decoding_prompt_tokens = 0
         self._step_count = self._updated_at = 0.0
-        self._predicted: dict[int, OpenRequest] = {}
+        self._predicted: list[OpenRequest] = []
         """The opaque part of `prefilling`, in the order of `first_token_at`."""
         self._last_sent: OpenRequest | None = None
         self._time_scale = time_scale
@@ -103,14 +111,17 @@ class OpenRequests:
     def add_request(self, attempt: Attempt, now: float, *, is_opaque: bool) -> None:
         self.update_predictions(now)
         dispatch, ratio = attempt.dispatch, self.cache.token_ratio
-        cached_tokens, pinned_tokens = self.cache.match_prefix(dispatch)
-        prompt_tokens = math.ceil(ratio * dispatch.prompt_tokens) or 1
+        prompt_tokens, cached_tokens, pinned_tokens, lookup = self.cache.match_prompt(dispatch, now)
+        if lookup is not None:
+            self.cache.tiers.start_lookup(lookup)
         request = OpenRequest(
             attempt=attempt,
             node=self.cache.pin_prompt(dispatch),
             prompt_tokens=prompt_tokens,
-            cached_tokens=min(int(ratio * cached_tokens), prompt_tokens - 1),
-            shared_tokens=max(cached_tokens, pinned_tokens),
+            cached_tokens=min(cached_tokens, prompt_tokens - 1),
+            shared_tokens=round(max(cached_tokens, pinned_tokens) / ratio),
+            lookup=lookup,
+            loaded_at=now if lookup is None else lookup.loaded_at,
             sent_at=now,
             received_at=now,
             earlier_prefill_s=self.total_prefill_s,
@@ -120,10 +131,10 @@ class OpenRequests:
         )
         attempt.cached_share = request.cached_tokens / prompt_tokens
         if is_opaque:
-            previous = next(reversed(self._predicted.values()), None)
-            started_at = now if previous is None else previous.first_token_at
+            earlier = (item for item in self._predicted if item.loaded_at <= request.loaded_at)
+            started_at = max([request.loaded_at, *(item.first_token_at for item in earlier)])
             request.first_token_at = started_at + self.predict_prefill_s(request)
-            self._predicted[dispatch.attempt_id] = request
+            insort(self._predicted, request, key=attrgetter("first_token_at"))
         self.by_attempt[dispatch.attempt_id] = self.prefilling[dispatch.attempt_id] = request
         self.prompt_tokens += prompt_tokens
         self._last_sent = request
@@ -145,16 +156,18 @@ class OpenRequests:
             )
 
     def record_completion(self, request: OpenRequest, now: float) -> None:
-        """Take the only sample of an opaque request: its whole duration."""
-        if not request.is_opaque:
-            return
-        self.update_predictions(now)
-        if request.first_step is None:
-            self._start_decoding(request)
-        if now >= self.calibration.next_sample_at:
-            output_tokens = request.attempt.output.completion.token_count
+        """Learn from the usage, and take the only sample of an opaque request: its duration."""
+        output_tokens = request.attempt.output.completion.token_count
+        if request.is_opaque:
+            self.update_predictions(now)
+            if request.first_step is None:
+                self._start_decoding(request)
+            self._measure_delay(request, output_tokens, now)
+            self.slots.increase(self.count_decoding(), now, is_observed=False)
+        unexplained_s = self._record_lookup(request)
+        is_explained = unexplained_s <= MAX_LOAD_SHARE * (now - request.sent_at)
+        if request.is_opaque and is_explained and now >= self.calibration.next_sample_at:
             self.calibration.sample_interval(request.mark, output_tokens, now)
-        self.slots.increase(self.count_decoding(), now, is_observed=False)
 
     def record_step_time(self, step_s: float, now: float) -> None:
         """Record the duration of a step that can have included a chunk of a recent prompt."""
@@ -173,7 +186,7 @@ class OpenRequests:
     def update_predictions(self, now: float) -> None:
         """Start the decodes of opaque requests that are due, and integrate the load up to `now`."""
         while self._predicted:
-            request = next(iter(self._predicted.values()))
+            request = self._predicted[0]
             if request.first_token_at > now:
                 break
             self._integrate_load(request.first_token_at)
@@ -205,9 +218,10 @@ class OpenRequests:
         dispatch = request.attempt.dispatch
         self.update_predictions(now)
         del self.by_attempt[dispatch.attempt_id]
-        self._predicted.pop(dispatch.attempt_id, None)
         if self.prefilling.pop(dispatch.attempt_id, None) is None:
             self._decoding_prompt_tokens -= request.prompt_tokens
+        elif request.is_opaque:
+            self._predicted.remove(request)
         self.prompt_tokens -= request.prompt_tokens
         self.cache.unpin_prompt(dispatch, request.node, output_segment, now)
         if self.by_attempt:
@@ -339,7 +353,9 @@ class OpenRequests:
         calibration, new_tokens = self.calibration, request.prompt_tokens - request.cached_tokens
         is_only_prefill = request.is_first_prefill and self._last_sent is request
         # A request that is sent into the last slots can have waited inside the server.
-        if is_only_prefill and 2 * self.count_decoding() <= self.slots.count:
+        can_have_waited = 2 * self.count_decoding() > self.slots.count
+        can_have_loaded = request.lookup is not None and self.cache.tiers.can_load(request.lookup)
+        if is_only_prefill and not (can_have_waited or can_have_loaded):
             calibration.sample_prefill(
                 cached_tokens=request.cached_tokens,
                 new_tokens=new_tokens,
@@ -350,13 +366,40 @@ class OpenRequests:
                 now=now,
             )
         self._start_decoding(request)
+        self._measure_delay(request, output_tokens, now)
         request.mark = calibration.build_mark(output_tokens, now)
         self.slots.increase(self.count_decoding(), now, is_observed=True)
+
+    def _measure_delay(self, request: OpenRequest, output_tokens: int, now: float) -> None:
+        """Compare the time since a request with a lookup was sent with the work done since."""
+        if request.lookup is None:
+            return
+        predicted_s, prefill_s = self.calibration.predict_interval_s(
+            request.mark, output_tokens, now
+        )
+        # Another prefill can have run during the load, or be partly done.
+        other_s = prefill_s - self.predict_prefill_s(request)
+        other_s = abs(other_s) + sum(map(self.predict_prefill_s, self.prefilling.values()))
+        error_s = self.predict_decode_step_s() + PREDICTION_ERROR * (predicted_s - prefill_s)
+        request.lookup.delay = Delay(now - request.sent_at - predicted_s, error_s + other_s)
+
+    def _record_lookup(self, request: OpenRequest) -> float:
+        """Learn from a complete request. Return the time of its load and of its misprediction."""
+        if request.lookup is None:
+            return 0.0
+        usage = request.attempt.output.completion.usage
+        reported_tokens = usage.get_cached_tokens() if usage and usage.prompt_tokens else None
+        if usage is not None and reported_tokens is not None:
+            reported_tokens = reported_tokens * request.prompt_tokens // usage.prompt_tokens
+        return self.cache.tiers.record_lookup(
+            request.lookup, reported_tokens, request.prompt_tokens, self.calibration.timing_model
+        )
 
     def _start_decoding(self, request: OpenRequest) -> None:
         attempt_id, cached_tokens = request.attempt.dispatch.attempt_id, request.cached_tokens
         del self.prefilling[attempt_id]
-        self._predicted.pop(attempt_id, None)
+        if request.is_opaque:
+            self._predicted.remove(request)
         self.total_prefill_s += self.predict_prefill_s(request)
         self._decoding_prompt_tokens += request.prompt_tokens
         self.calibration.record_prefill(cached_tokens, request.prompt_tokens - cached_tokens)

@@ -7,6 +7,7 @@ as credit, and a request is sent when the credit covers its whole prefill.
 import math
 
 from plas.engine.adapter.attempt import Attempt
+from plas.engine.adapter.cache_model import PromptMatch
 from plas.engine.adapter.open_requests import OpenRequests
 from plas.policy import batching
 
@@ -35,27 +36,26 @@ class Pacer:
         is_foreground = request.token_interval_s < math.inf
         if is_foreground or not requests.by_attempt or batching.is_overdue(request, now):
             return True
-        cached_tokens, pinned_tokens = requests.cache.match_prefix(attempt.dispatch)
-        is_cached = 2 * cached_tokens > request.prompt_tokens
+        match = requests.cache.match_prompt(attempt.dispatch, now)
+        is_cached = 2 * match.cached_tokens > match.prompt_tokens
         if is_cached and now - attempt.arrived_at >= MAX_CACHED_HOLD_S:
             return True
         return (
             not is_behind_held
-            and self._keeps_reserve(request.level, request.prompt_tokens - pinned_tokens)
-            and self._spend_credit(request, cached_tokens, now)
+            and self._keeps_reserve(request.level, match.prompt_tokens - match.pinned_tokens)
+            and self._spend_credit(request, match, now)
         )
 
     def _keeps_reserve(self, level: int, new_tokens: int) -> bool:
         if level == batching.PROMOTED_LEVEL:
             return True
-        cache = self._requests.cache
-        pinned_tokens = cache.count_pinned_tokens() + cache.token_ratio * new_tokens
+        pinned_tokens = self._requests.cache.count_pinned_tokens() + new_tokens
         reserved_tokens = batching.compute_reserved_tokens(level, level, self._cache_tokens)
         return pinned_tokens + reserved_tokens <= self._cache_tokens
 
-    def _spend_credit(self, request: batching.Request[int], cached_tokens: int, now: float) -> bool:
+    def _spend_credit(self, request: batching.Request[int], match: PromptMatch, now: float) -> bool:
         """Deduct the prefill of `request` and return True, unless the credit does not cover it."""
-        requests, ratio = self._requests, self._requests.cache.token_ratio
+        requests = self._requests
         step_s = requests.predict_decode_step_s()
         _, budget_s = batching.plan_prefill([request], self._find_step_limit_s(), step_s, now)
         self._credit_s += self._credit_rate * (now - self._updated_at)
@@ -65,7 +65,7 @@ class Pacer:
             return True
         self._credit_rate = budget_s / (step_s + budget_s)
         prefill_s = requests.calibration.predict_prefill_s(
-            int(ratio * cached_tokens), int(ratio * (request.prompt_tokens - cached_tokens))
+            match.cached_tokens, match.prompt_tokens - match.cached_tokens
         )
         if not budget_s or self._credit_s + ADVANCE_STEPS * budget_s < prefill_s:
             self._credit_limit_s = prefill_s

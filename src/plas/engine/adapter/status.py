@@ -37,12 +37,13 @@ class StatusReporter:
             status.excluded_count = count_excluded_attempts(waiting, tenants)
         requests.cache.fill_status(status)
         calibration = requests.calibration
-        confidence = calibration.get_confidence()
+        confidence, tiers = calibration.get_confidence(), requests.cache.tiers.estimate
         if (
             previous is None
             or (slot_count, confidence) != (spec.max_num_seqs, spec.confidence)
             or calibration.cost_model is not spec.cost_model
             or self.variants is not spec.variants
+            or tiers is not spec.tiers
         ):
             status.spec = self._spec = msgspec.structs.replace(
                 spec,
@@ -51,6 +52,7 @@ class StatusReporter:
                 speed=calibration.speed,
                 cost_model=calibration.cost_model,
                 variants=self.variants,
+                tiers=tiers,
             )
         elif (
             not status.evicted_programs

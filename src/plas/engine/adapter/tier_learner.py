@@ -1,0 +1,198 @@
+"""Learns a server's tiers from the requests whose stored context its device lacks.
+
+Such a request's cached tokens show whether a tier had the context, and its delay beyond the cost
+model shows the time of the load. Every kind of server and store gives that evidence.
+"""
+
+import math
+import statistics
+from collections import deque
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from plas.engine.adapter.calibration import PREDICTION_ERROR
+from plas.protocol.cost_model import PS_PER_S, CostModel
+from plas.protocol.tiers import AGE_BIN_COUNT, NO_TIERS, StoredContext, TierEstimate, find_age_bin
+
+MIN_LOOKUP_TOKENS = 512
+MIN_LOOKUP_SHARE = 0.1
+"""A smaller stored part of a prompt is within the errors of block sizes and of token estimates."""
+SAMPLE_COUNT = 16
+"""Each estimate follows this many of its latest samples."""
+FOUND_HIT_RATIO, LOST_HIT_RATIO = 0.65, 0.35
+"""A tier is found above the first ratio of hits, and lost below the second."""
+PRIOR_LOAD_RATIO = 0.1
+"""Until a load has been timed, it is assumed to take this share of the recompute."""
+PUBLISHED_HIT_CHANGE = 0.1
+PUBLISHED_TIME_CHANGE = 0.2
+
+
+class Delay(NamedTuple):
+    """How much longer a request took than the cost model predicts, and the error of that time."""
+
+    excess_s: float
+    error_s: float
+
+
+class Lookup(msgspec.Struct, gc=False):
+    """The stored part of a prompt that the device lacks, in estimates of the server's counts."""
+
+    context: StoredContext
+    start_tokens: int
+    token_count: int
+    loaded_tokens: int
+    loaded_at: float
+    """Predictions. The server runs one load at a time."""
+    has_idle_link: bool
+    delay: Delay = Delay(0.0, math.inf)
+
+
+class _Load(NamedTuple):
+    token_s: float
+    recompute_token_s: float
+    weight: float
+
+
+def _fill_gaps(values: Sequence[float | None], default: float) -> tuple[float, ...]:
+    """Give a bin without samples the value of the next younger one, or else of the youngest."""
+    latest = next((value for value in values if value is not None), default)
+    return tuple(latest := latest if value is None else value for value in values)
+
+
+def _find_median_load(loads: Iterable[_Load]) -> _Load:
+    """Return the weighted median, which a wait in the server's queue does not move."""
+    ordered = sorted(loads)
+    remaining_weight = sum(load.weight for load in ordered) / 2
+    return next(
+        load for load in ordered if (remaining_weight := remaining_weight - load.weight) <= 0
+    )
+
+
+class _HitRatios:
+    """The lookups of one kind of context: the server's own, or those of other servers."""
+
+    def __init__(self) -> None:
+        self.has_tier = False
+        self.latest: deque[tuple[int, float]] = deque(maxlen=SAMPLE_COUNT)
+        """The age bin and the hit ratio of each."""
+        self._bins = [deque[float](maxlen=SAMPLE_COUNT) for _ in range(AGE_BIN_COUNT)]
+
+    def add_sample(self, index: int, hit_ratio: float) -> None:
+        self.latest.append((index, hit_ratio))
+        # Old contexts also miss in a tier that works, so the younger half decides.
+        last_index = statistics.median_low(item[0] for item in self.latest)
+        ratio = statistics.fmean(hit for item, hit in self.latest if item <= last_index)
+        self.has_tier = ratio > (LOST_HIT_RATIO if self.has_tier else FOUND_HIT_RATIO)
+        if self.has_tier:
+            self._bins[index].append(hit_ratio)
+        else:
+            for samples in self._bins:
+                samples.clear()
+
+    def compute_ratios(self) -> tuple[float, ...]:
+        return _fill_gaps([statistics.fmean(item) if item else None for item in self._bins], 0.0)
+
+
+class TierLearner:
+    def __init__(self) -> None:
+        self.estimate = NO_TIERS
+        """It is replaced only after a change that matters to placement."""
+        self._local, self._shared = _HitRatios(), _HitRatios()
+        self._loads = [deque[_Load](maxlen=SAMPLE_COUNT) for _ in range(AGE_BIN_COUNT)]
+        self._median_loads: list[_Load | None] = [None] * AGE_BIN_COUNT
+        self._link_free_at = -math.inf
+
+    def plan_lookup(
+        self, context: StoredContext, start_tokens: int, end_tokens: int, now: float
+    ) -> Lookup | None:
+        """Predict the load of the tokens from `start_tokens` to `end_tokens`, if they matter."""
+        token_count = end_tokens - start_tokens
+        if token_count < max(MIN_LOOKUP_TOKENS, MIN_LOOKUP_SHARE * end_tokens):
+            return None
+        loaded_tokens, load_s = self.estimate.predict_load(
+            token_count, context.age_s, is_local=context.is_local
+        )
+        loaded_at = max(now, self._link_free_at) + load_s if loaded_tokens else now
+        has_idle_link = self._link_free_at <= now
+        return Lookup(context, start_tokens, token_count, loaded_tokens, loaded_at, has_idle_link)
+
+    def start_lookup(self, lookup: Lookup) -> None:
+        self._link_free_at = max(self._link_free_at, lookup.loaded_at)
+
+    def can_load(self, lookup: Lookup) -> bool:
+        """Return False if the evidence shows that the server recomputes such a context."""
+        ratios = self._local if lookup.context.is_local else self._shared
+        return ratios.has_tier or len(ratios.latest) < SAMPLE_COUNT // 4
+
+    def record_lookup(
+        self, lookup: Lookup, cached_tokens: int | None, prompt_tokens: int, model: CostModel
+    ) -> float:
+        """Learn from a complete request, for which the server can have reported `cached_tokens`.
+
+        Return how much of its duration is not the prefill and decode that were predicted.
+        """
+
+        def predict_prefill_s(loaded_tokens: int) -> float:
+            position = lookup.start_tokens + loaded_tokens
+            return model.compute_prefill_ps(position, prompt_tokens - position) / PS_PER_S
+
+        expected_s, miss_s = predict_prefill_s(lookup.loaded_tokens), predict_prefill_s(0)
+        recompute_s = miss_s - predict_prefill_s(lookup.token_count)
+        excess_s, error_s = lookup.delay
+        if cached_tokens is not None:
+            loaded_tokens = min(max(cached_tokens - lookup.start_tokens, 0), lookup.token_count)
+        elif 4 * error_s < recompute_s:
+            is_hit = expected_s + excess_s < miss_s - recompute_s / 2
+            loaded_tokens = lookup.token_count if is_hit else 0
+        else:
+            return recompute_s if self.can_load(lookup) else 0.0
+        context, recompute_token_s = lookup.context, recompute_s / lookup.token_count
+        ratios = self._local if context.is_local else self._shared
+        prefill_s, index = predict_prefill_s(loaded_tokens), find_age_bin(context.age_s)
+        ratios.add_sample(index, loaded_tokens / lookup.token_count)
+        error_s += PREDICTION_ERROR * prefill_s
+        if lookup.has_idle_link and 2 * error_s < loaded_tokens * recompute_token_s:
+            token_s = max(expected_s + excess_s - prefill_s, 0.0) / loaded_tokens
+            self._loads[index].append(_Load(token_s, recompute_token_s, loaded_tokens / error_s))
+            self._median_loads[index] = _find_median_load(self._loads[index])
+        estimate = self._build_estimate(PRIOR_LOAD_RATIO * recompute_token_s)
+        if _differs(estimate, self.estimate):
+            self.estimate = estimate
+        return abs(prefill_s - expected_s) + loaded_tokens * estimate.load_token_s[index]
+
+    def _build_estimate(self, prior_token_s: float) -> TierEstimate:
+        shared = self._shared
+        local = self._local if self._local.has_tier else shared  # A store holds its own too.
+        youngest_load = next(filter(None, self._median_loads), None)
+        is_fast = youngest_load is None or youngest_load.token_s < youngest_load.recompute_token_s
+        load_token_s = NO_TIERS.load_token_s
+        if local.has_tier:
+            medians = [load.token_s if load else None for load in self._median_loads]
+            load_token_s = _fill_gaps(medians, prior_token_s)
+        return TierEstimate(
+            has_local_tier=local.has_tier and is_fast,
+            is_shared=shared.has_tier and is_fast,
+            shared_sample_count=1 << len(shared.latest).bit_length() >> 1,
+            local_hit_ratios=local.compute_ratios(),
+            shared_hit_ratios=shared.compute_ratios(),
+            load_token_s=load_token_s,
+        )
+
+
+def _differs(new: TierEstimate, old: TierEstimate) -> bool:
+    new_ratios = new.local_hit_ratios + new.shared_hit_ratios
+    old_ratios = old.local_hit_ratios + old.shared_hit_ratios
+    return (
+        (new.has_local_tier, new.is_shared, new.shared_sample_count)
+        != (old.has_local_tier, old.is_shared, old.shared_sample_count)
+        or any(
+            abs(first - second) > PUBLISHED_HIT_CHANGE
+            for first, second in zip(new_ratios, old_ratios, strict=True)
+        )
+        or not all(
+            math.isclose(first, second, rel_tol=PUBLISHED_TIME_CHANGE)
+            for first, second in zip(new.load_token_s, old.load_token_s, strict=True)
+        )
+    )
