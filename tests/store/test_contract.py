@@ -20,6 +20,7 @@ from plas.store.interface import (
     Lookup,
     Outcome,
     ProgramStatus,
+    ReadCallKeys,
     ReadExpired,
     ReadProgram,
     ReadProgramKeys,
@@ -44,7 +45,7 @@ from tests.store.writer import build_batch, open_and_acquire
 
 pytestmark = pytest.mark.anyio
 
-LIVE, DORMANT, DELETED, IMPORTING = ProgramStatus
+LIVE, DORMANT, DELETED, IMPORTING, EXPIRING = ProgramStatus
 
 
 @pytest.fixture(params=["sqlite", "postgres"])
@@ -249,16 +250,37 @@ async def test_one_of_concurrent_acquisitions_wins(store: Store) -> None:
     assert membership.shards[0] == ShardRow(0, 2, winner, 0)
 
 
-async def test_only_dormant_programs_of_the_shard_expire(store: Store) -> None:
+async def test_only_programs_of_the_shard_with_the_status_expire(store: Store) -> None:
     programs = [(status.name, status, b"") for status in ProgramStatus] + [("back", DORMANT, b"")]
     other = build_batch(1, shard=1, epoch=0, programs=[("other", DORMANT, b"")])
     await store.commit([build_batch(1, programs=programs), other])
-    reads = [ReadExpired(cutoff_s, 9) for cutoff_s in (-600, 600)]
+    reads = [ReadExpired(t, 9, status) for status in (DORMANT, EXPIRING) for t in (-600, 600)]
     [outcome] = await store.commit([build_batch(2, programs=[("back", LIVE, b"")], reads=reads)])
     assert [[program.key for program in read.programs] for read in outcome.reads] == [
         [],
         ["DORMANT"],
+        [],
+        ["EXPIRING"],
     ]
+
+
+@pytest.mark.parametrize("status", [DORMANT, EXPIRING])
+async def test_oldest_programs_expire_first(store: Store, status: ProgramStatus) -> None:
+    programs = [(key, status, b"") for key in "abcd"]
+    idle_durations_s = {"a": 1, "b": 4, "c": 2, "d": 3}
+    batch = build_batch(1, programs=programs, reads=[ReadExpired(600, 2, status)])
+    batch.idle_durations_s = idle_durations_s
+    [outcome] = await store.commit([batch])
+    assert [program.key for program in outcome.reads[0].programs] == ["b", "d"]
+
+
+async def test_call_key_is_dropped_only_from_its_own_program(store: Store) -> None:
+    first, second, third = (bytes([index]) * 16 for index in range(3))
+    await store.commit([build_batch(1, call_keys=[("p", first + second), ("q", third)])])
+    reads = [ReadCallKeys("p"), ReadCallKeys("q"), ReadProgram("p", [first])]
+    batch = build_batch(2, dropped_call_keys=[("p", first + third)], reads=reads)
+    [outcome] = await store.commit([batch])
+    assert outcome.reads == [ReadResult(values=[second]), ReadResult(values=[third]), ReadResult()]
 
 
 async def test_heartbeats_count_and_removal_checks_the_incarnation(store: Store) -> None:
@@ -348,7 +370,7 @@ async def test_two_shards_hold_the_same_key_independently(store: Store) -> None:
 
 
 async def test_program_keys_are_listed_in_pages(store: Store) -> None:
-    programs = [(key, status, b"state") for key, status in zip("dcba", ProgramStatus, strict=True)]
+    programs = [(key, status, b"state") for key, status in zip("dcbae", ProgramStatus, strict=True)]
     await store.commit([build_batch(1, 1, 0, programs=[("aa", LIVE, b"")])])
     reads = [ReadProgramKeys("", 3), ReadProgramKeys("c", 3), ReadExpired(1 << 40, 9)]
     [outcome] = await store.commit([build_batch(1, programs=programs, reads=reads)])

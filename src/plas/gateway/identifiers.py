@@ -5,11 +5,11 @@ import re
 from hashlib import sha256
 
 from plas.gateway.http.exchange import HttpError
+from plas.protocol.call_keys import GENERATED_CALL_ID_PATTERN, GENERATED_CALL_ID_PREFIX
 
 MAX_ID_LENGTH = 256
 ID_PATTERN = r"^[^\x00-\x1f\x7f-\x9f]+$"
 
-GENERATED_CALL_ID_PREFIX = "plas-"
 DERIVED_ID_PREFIX = "prompt-"
 PROGRAM_ID_HEADERS = (b"x-program-id",)
 CALL_ID_HEADERS = (b"x-call-id", b"idempotency-key")
@@ -23,7 +23,7 @@ COMPLETION_PATHS = (MESSAGES_PATH, RESPONSES_PATH, CHAT_PATH, TEXT_PATH)
 # Surrogates stand for bytes that are not UTF-8.
 _find_invalid_character = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]").search
 _GENERATED_CALL_ID = re.compile(
-    f"{GENERATED_CALL_ID_PREFIX}[0-9a-f]{{20}}(?:-({DERIVED_ID_PREFIX}[0-9a-f]{{16}}))?"
+    f"{GENERATED_CALL_ID_PATTERN}(?:-({DERIVED_ID_PREFIX}[0-9a-f]{{16}}))?"
 )
 
 

@@ -16,6 +16,9 @@ DIGEST_BYTES = 8
 CALL_KEY_BYTES = 2 * DIGEST_BYTES
 ANY_CALL = b""
 """As the ID hash of a migrated key, matches every call ID that a client has chosen."""
+GENERATED_CALL_ID_PREFIX = "plas-"
+GENERATED_CALL_ID_PATTERN = f"{GENERATED_CALL_ID_PREFIX}[0-9a-f]{{20}}"
+"""Matches the start of each ID that a gateway gives to a call without one."""
 
 
 def get_root(program_key: str) -> str:

@@ -66,7 +66,7 @@ class ProgramPage(Message):
 
     request_id: int
     offset: int
-    status: Literal["incomplete", "stored", "deleted", "absent"]
+    status: Literal["incomplete", "stored", "deleted", "expiring", "absent"]
     call_count: int = 0
     prompts: dict[int, bytes | None] = {}
     """By call index. Like a result, a prompt is None if the store has lost it."""

@@ -58,7 +58,10 @@ class ProgramStatus(IntEnum):
     DORMANT = 1  # Finished or idle. Loaded on request, and subject to retention.
     DELETED = 2  # A tombstone.
     IMPORTING = 3  # Being copied from another shard. It never expires.
+    EXPIRING = 4  # A tombstone with generated call IDs, which are subject to retention.
 
+
+TOMBSTONE_STATUSES = (ProgramStatus.DELETED, ProgramStatus.EXPIRING)
 
 PromptReference = tuple[str, int, int, int, int]
 """Program key and call index, then the commit number, offset and length of the text in the log."""
@@ -81,13 +84,16 @@ class ReadCallKeys(Row, tag="call_keys"):
 
 
 class ReadExpired(Row, tag="expired"):
-    """The shard's dormant programs whose `updated_at` is below `cutoff_s`, oldest first.
+    """The shard's programs with `status` whose `updated_at` is below `cutoff_s`, oldest first.
 
-    The list ends early once it holds `MAX_READ_BYTES`.
+    The list ends early once it holds `MAX_READ_BYTES`. It omits a tombstone until the store has
+    dropped that program's prompts.
     """
 
     cutoff_s: float
     limit: int
+    status: ProgramStatus = ProgramStatus.DORMANT
+    """`DORMANT` or `EXPIRING`."""
 
 
 class ReadProgramKeys(Row, tag="keys"):
@@ -160,6 +166,8 @@ class Batch(Row):
     """The shard's retention clock, and the `updated_at` of the other rows in `programs`."""
     recovery_version: int | None = None
     """That of the owner's acquisition. A later one fences the batch, because epochs can repeat."""
+    dropped_call_keys: list[tuple[str, bytes]] = []
+    """Like `call_keys`. An entry is deleted only if it belongs to that program."""
 
 
 class CommitStatus(IntEnum):

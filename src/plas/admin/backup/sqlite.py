@@ -7,7 +7,7 @@ from pathlib import Path
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ConfigError
 from plas.scheduler.log.redaction import LogRedactor
-from plas.store.interface import ProgramStatus, StorePermanentError
+from plas.store.interface import TOMBSTONE_STATUSES, StorePermanentError
 from plas.store.sqlite.checksums import renew_log_checksums, verify_database
 from plas.store.sqlite.reads import CHUNK_BYTES, RECORD_CHUNK
 from plas.store.sqlite.server import DATABASE_FILE_NAME
@@ -35,8 +35,8 @@ def copy_sqlite_database(data_dir: Path, copy_dir: Path) -> SlotMap | None:
 
 def _redact_log(connection: sqlite3.Connection) -> SlotMap | None:
     def has_tombstone(shard: int, key: str) -> bool:
-        query = "SELECT 1 FROM programs WHERE (shard, key, status) = (?, ?, ?)"
-        return bool(connection.execute(query, (shard, key, ProgramStatus.DELETED)).fetchall())
+        query = "SELECT 1 FROM programs WHERE (shard, key) = (?, ?) AND status IN (?, ?)"
+        return bool(connection.execute(query, (shard, key, *TOMBSTONE_STATUSES)).fetchall())
 
     connection.row_factory = sqlite3.Row
     redactor = LogRedactor(dict(*connection.execute("SELECT * FROM layout")), has_tombstone)

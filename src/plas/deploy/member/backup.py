@@ -25,7 +25,7 @@ from plas.deploy.member.processes import run_process
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ConfigError
 from plas.scheduler.log.redaction import LogRedactor
-from plas.store.interface import ProgramStatus, StorePermanentError, StoreUnavailableError
+from plas.store.interface import TOMBSTONE_STATUSES, StorePermanentError, StoreUnavailableError
 from plas.store.postgres.client import get_schema_name
 from plas.store.postgres.compression import MARKER, compress_value, decompress_value
 from plas.store.postgres.pool import PrimaryPool
@@ -33,19 +33,20 @@ from plas.store.postgres.replication import CLIENT_ROLE, DATABASE, build_client_
 
 T = TypeVar("T")
 
+_IS_TOMBSTONE = f"status IN {tuple(map(int, TOMBSTONE_STATUSES))}"
 # A segment can outlast its trimmed commits, and the tombstones of their programs.
 _LOG_QUERY = """SELECT log.* FROM log JOIN archive_positions USING (shard)
                 WHERE number >= log_start"""
 _ARCHIVE_QUERY = f"""
 SELECT archived_prompts.* FROM archived_prompts NATURAL LEFT JOIN programs
-WHERE status IS DISTINCT FROM {ProgramStatus.DELETED}
+WHERE ({_IS_TOMBSTONE}) IS NOT TRUE
 """
 FIRST_PROMPT_KEY_VERSION = 13
 # The key of a prompt that `_ARCHIVE_QUERY` omits would report it as lost.
 _PROMPT_KEY_DELETION = f"""
 DELETE FROM stored_keys WHERE ctid = ANY (ARRAY(
     SELECT tid FROM programs, LATERAL (SELECT * FROM list_child_keys(shard, 'a', key) OFFSET 0) AS k
-    WHERE status = {ProgramStatus.DELETED}))
+    WHERE {_IS_TOMBSTONE}))
 """
 
 
@@ -141,8 +142,8 @@ def _check_source(
 
 def _copy_rows(source: psycopg.Connection[Any], copy: psycopg.Connection[Any]) -> SlotMap | None:
     def has_tombstone(shard: int, key: str) -> bool:
-        query = "SELECT 1 FROM programs WHERE (shard, key, status) = (%s, %s, %s)"
-        return bool(source.execute(query, (shard, key, int(ProgramStatus.DELETED))).rowcount)
+        query = f"SELECT 1 FROM programs WHERE (shard, key) = (%s, %s) AND {_IS_TOMBSTONE}"
+        return bool(source.execute(query, (shard, key)).rowcount)
 
     [layout] = source.cursor(row_factory=dict_row).execute("SELECT * FROM layout")
     redactor = LogRedactor(layout, has_tombstone)

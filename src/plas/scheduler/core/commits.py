@@ -7,11 +7,19 @@ import msgspec
 
 from plas.protocol.calls import AnyReply, Call, TextDelta
 from plas.protocol.engines import CommandFrame, HostCommand
+from plas.protocol.routing import split_program_key
 from plas.protocol.usage import UsageRecord
 from plas.scheduler.core.reads import PendingRead, ReadQueue
 from plas.scheduler.core.state import Program, Waiter
 from plas.scheduler.log.records import PACKED_LOCATION, CallRecord, CallSummary, PromptLocation
-from plas.store.interface import MAX_READ_BYTES, Batch, ProgramStatus, PromptReference, Read
+from plas.store.interface import (
+    MAX_READ_BYTES,
+    TOMBSTONE_STATUSES,
+    Batch,
+    ProgramStatus,
+    PromptReference,
+    Read,
+)
 
 MAX_SNAPSHOT_BYTES_PER_COMMIT = 8 << 20
 MAX_DEFERRED_REPLY_BYTES_PER_COMMIT = 1 << 20
@@ -39,12 +47,15 @@ class Ready(msgspec.Struct, gc=False):
 
 
 class MovedRows(msgspec.Struct):
-    """The writes of a resize, which concern programs that are not in memory."""
+    """The writes of a resize or of retention that concern programs that are not in memory."""
 
     programs: dict[str, tuple[ProgramStatus, bytes]] = {}
     archived_prompts: list[PromptReference] = []
     dropped_keys: list[str] = []
     dropped_results: list[int] = []
+    dropped_tombstones: dict[str, None] = {}
+    """Unlike `dropped_keys`, these have no text in the log."""
+    dropped_call_keys: list[tuple[str, bytes]] = []
 
 
 class Transaction(msgspec.Struct):
@@ -85,7 +96,9 @@ class Transaction(msgspec.Struct):
 
     def changes_program(self, key: str) -> bool:
         rows = self.moved_rows
-        is_moved = rows is not None and (key in rows.programs or key in rows.dropped_keys)
+        is_moved = rows is not None and (
+            key in rows.programs or key in rows.dropped_tombstones or key in rows.dropped_keys
+        )
         return is_moved or key in self.programs
 
 
@@ -241,12 +254,13 @@ class CommitQueue:
         transaction = self.transaction
         self.transaction = Transaction(transaction.number + 1)
         transaction.reads = self.reads.take()
-        if transaction.moved_rows:
-            self.tombstone_ranges.clear()
-        elif self.tombstone_ranges:
+        if self.tombstone_ranges:
             for program in transaction.programs.values():
                 if not program.is_deleted:
                     self.tombstone_ranges.pop(program.tenant, None)
+            for key, (status, _) in (transaction.moved_rows or MovedRows()).programs.items():
+                if status not in TOMBSTONE_STATUSES:
+                    self.tombstone_ranges.pop(split_program_key(key)[0], None)
         reply_bytes = 0
         while self._deferred_replies and reply_bytes < MAX_DEFERRED_REPLY_BYTES_PER_COMMIT:
             peer, reply, size_bytes = self._deferred_replies.popleft()

@@ -20,11 +20,17 @@ from plas.scheduler.core.state import Program
 from plas.scheduler.core.submission import build_read_error
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.resize.slot_guard import SlotGuard
-from plas.store.interface import ProgramStatus, ReadProgram, ReadResult, StoredProgram
+from plas.store.interface import (
+    TOMBSTONE_STATUSES,
+    ProgramStatus,
+    ReadProgram,
+    ReadResult,
+    StoredProgram,
+)
 
 MAX_LOOKUPS_PER_READ = 256
 
-_LOADABLE_STATUSES = (ProgramStatus.DORMANT, ProgramStatus.DELETED)
+_LOADABLE_STATUSES = (ProgramStatus.DORMANT, *TOMBSTONE_STATUSES)
 
 QueuedRequest = tuple[int, ProgramRequest, tuple[bytes, ...]]
 """A peer, its request, and the call keys to look up before the request is served."""

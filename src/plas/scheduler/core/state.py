@@ -14,6 +14,7 @@ from plas.scheduler.log.records import (
     CallUpdate,
     PhaseTimes,
 )
+from plas.store.interface import ProgramStatus
 
 ANY_ALIAS = ""
 """As a key of `Program.alias_models`, stands for every alias that is not a key."""
@@ -167,6 +168,8 @@ class Program(msgspec.Struct, gc=False, eq=False):
     """Its results that can still be abandoned. Until then, no second copy of it is loaded."""
     active_uptime_s: float | None = None
     """The retention clock at its last activity. None stands for the time of its next commit."""
+    tombstone: tuple[ProgramStatus, bytes] | None = None
+    """If `is_deleted`, the status and the state of its row."""
     is_batch: bool = False
     """Its service class, which the admission of its first call fixes."""
 

@@ -30,6 +30,7 @@ from plas.scheduler.log.purge import LogPurge
 from plas.scheduler.log.records import CallRecord, CallSummary
 from plas.scheduler.resize.slot_guard import SlotGuard
 from plas.store.interface import (
+    TOMBSTONE_STATUSES,
     ProgramStatus,
     PromptReference,
     Read,
@@ -112,7 +113,7 @@ class Exporter:
 
         def send_stored_keys(result: ReadResult, _now: float) -> None:
             rows = [row for row in result.programs if row.key.startswith(prefix)]
-            keys = [row.key for row in rows if not (prefix and row.status == ProgramStatus.DELETED)]
+            keys = [row.key for row in rows if not (prefix and row.status in TOMBSTONE_STATUSES)]
             if rows and not keys and tombstones.last_key == after_key:
                 tombstones.last_key = rows[-1].key
             send_keys(keys, rows[-1].key if rows else None)
@@ -244,8 +245,9 @@ class Exporter:
             self._commits.add_reply(peer, page)
             return
         [stored] = row.programs
-        if stored.status == ProgramStatus.DELETED:
-            page.status, page.snapshot = "deleted", stored.state
+        if stored.status in TOMBSTONE_STATUSES:
+            page.status = "deleted" if stored.status == ProgramStatus.DELETED else "expiring"
+            page.snapshot = stored.state
         elif is_program_lost(stored):
             page.status = "stored"
         if page.status != "absent" or stored.status == ProgramStatus.IMPORTING:

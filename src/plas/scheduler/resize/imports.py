@@ -101,8 +101,9 @@ class Importer:
         if stored is not None and stored.status != ProgramStatus.IMPORTING:
             return MoveOutcome(request.request_id, "done")
         rows = self._commits.get_moved_rows()
-        if page.status == "deleted":
-            rows.programs[key] = ProgramStatus.DELETED, page.snapshot
+        if page.status in ("deleted", "expiring"):
+            status = ProgramStatus.DELETED if page.status == "deleted" else ProgramStatus.EXPIRING
+            rows.programs[key] = status, page.snapshot
             return MoveOutcome(request.request_id, "done")
         record = (
             msgspec.msgpack.decode(stored.state, type=ImportRecord) if stored else ImportRecord()

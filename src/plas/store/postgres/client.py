@@ -373,6 +373,7 @@ def _pack_batches(batches: list[Batch]) -> tuple[str, bytes]:
             "results": [(*add_value(compress_value(body)), id_) for id_, body in batch.results],
             "programs": [(*add_value(state), key, status) for key, status, state in batch.programs],
             "call_keys": [(*add_value(call_keys), key) for key, call_keys in batch.call_keys],
+            "dropped_call_keys": [(*add_value(keys), key) for key, keys in batch.dropped_call_keys],
         }
         for batch in batches
     ]

@@ -44,10 +44,19 @@ RETURNS TABLE (key text, status smallint, state bytea, checksums bytea) STABLE L
     WHERE shard = row_shard AND key = row_key COLLATE "C"
     AND get_row_id(shard, key) = get_row_id(row_shard, row_key) LIMIT 1
 $$;
-CREATE FUNCTION list_expired(row_shard integer, updated_before double precision)
+-- `read` is the JSON form of a `ReadExpired`. Only a literal status selects its partial index.
+CREATE FUNCTION list_expired(row_shard integer, read jsonb)
 RETURNS SETOF programs STABLE LANGUAGE sql AS $$
-    SELECT * FROM programs WHERE shard = row_shard AND status = 1 AND updated_at < updated_before
-    AND shard + 0 = row_shard AND status + 0 = 1 AND updated_at + 0 < updated_before
+    SELECT * FROM (
+        (SELECT * FROM programs WHERE status = 1 AND read[3]::integer = 1
+         AND shard = row_shard AND updated_at < read[1]::double precision ORDER BY updated_at)
+        UNION ALL
+        (SELECT * FROM programs WHERE status = 4 AND read[3]::integer = 4
+         AND shard = row_shard AND updated_at < read[1]::double precision AND NOT EXISTS (
+            SELECT FROM list_child_keys(row_shard, 'a', programs.key) OFFSET 0) ORDER BY updated_at)
+    ) AS expired
+    WHERE shard + 0 = row_shard AND status + 0 = read[3]::integer
+    AND updated_at + 0 < read[1]::double precision
 $$;
 CREATE FUNCTION find_call(row_shard integer, row_key bytea)
 RETURNS TABLE (call_key bytea, key text) STABLE LANGUAGE sql AS $$
@@ -79,6 +88,24 @@ BEGIN
     DELETE FROM stored_keys WHERE ctid = ANY (ARRAY(
         SELECT (SELECT tid FROM find_stored_key(row_shard, row_kind, row_key))
         FROM unnest(row_keys) AS row_key));
+END $$;
+
+-- Deletes the program's entries in the call index that have one of `call_keys`, or if null, all.
+CREATE FUNCTION delete_call_keys(row_shard integer, program_key text, call_keys bytea[])
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    DELETE FROM call_index WHERE ctid = ANY (ARRAY(
+        SELECT tid FROM list_program_calls(row_shard, program_key)
+        WHERE call_keys IS NULL OR call_key IN (SELECT unnest(call_keys))));
+    WITH dropped AS (
+        DELETE FROM stored_keys WHERE ctid = ANY (ARRAY(
+            SELECT tid FROM list_child_keys(row_shard, 'e', program_key)
+            WHERE call_keys IS NULL OR suffix IN (SELECT unnest(call_keys))))
+        RETURNING substr(key, length(get_child_key(program_key, '')) + 1))
+    SELECT ARRAY(TABLE dropped) INTO call_keys;
+    IF call_keys <> '{}' THEN
+        PERFORM delete_stored_keys(row_shard, 'c', call_keys);
+    END IF;
 END $$;
 
 CREATE FUNCTION report_damaged_index(table_name text) RETURNS void LANGUAGE plpgsql AS $$

@@ -95,6 +95,12 @@ END $$;
 CREATE FUNCTION get_slice(data bytea, bounds jsonb) RETURNS bytea IMMUTABLE
     RETURN substr(data, (bounds -> 0)::integer, (bounds -> 1)::integer);
 
+CREATE FUNCTION split_call_keys(data bytea, bounds jsonb) RETURNS SETOF bytea IMMUTABLE
+LANGUAGE sql AS $$
+    SELECT substr(data, start, 16)
+    FROM generate_series(bounds[0]::integer, bounds[0]::integer + bounds[1]::integer - 1, 16) AS start
+$$;
+
 CREATE FUNCTION upsert_programs(batch_shard integer, batch jsonb, data bytea) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -123,7 +129,6 @@ RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     dropped_key text;
     dropped_id bigint;
-    dropped_call_keys bytea[];
 BEGIN
     IF batch['archived_prompts'] <> '[]' THEN
         PERFORM check_references(batch_shard, batch_number, batch['archived_prompts']);
@@ -170,25 +175,21 @@ BEGIN
         DELETE FROM programs WHERE shard = batch_shard AND key = dropped_key
         AND get_row_id(shard, key) = get_row_id(batch_shard, dropped_key);
         PERFORM delete_stored_keys(batch_shard, 'p', ARRAY[convert_to(dropped_key, 'UTF8')]);
-        DELETE FROM call_index
-        WHERE ctid = ANY (ARRAY(SELECT tid FROM list_program_calls(batch_shard, dropped_key)));
-        WITH dropped AS (
-            DELETE FROM stored_keys
-            WHERE ctid = ANY (ARRAY(SELECT tid FROM list_child_keys(batch_shard, 'e', dropped_key)))
-            RETURNING substr(key, length(get_child_key(dropped_key, '')) + 1))
-        SELECT ARRAY(TABLE dropped) INTO dropped_call_keys;
-        CONTINUE WHEN dropped_call_keys = '{}';
-        PERFORM delete_stored_keys(batch_shard, 'c', dropped_call_keys);
+        PERFORM delete_call_keys(batch_shard, dropped_key, NULL);
     END LOOP;
     IF batch['call_keys'] <> '[]' THEN
         WITH entries AS (
-            SELECT batch_shard AS shard, substr(data, start, 16) AS call_key, item ->> 2
-            FROM jsonb_array_elements(batch['call_keys']) AS item, generate_series(
-                item[0]::integer, item[0]::integer + item[1]::integer - 1, 16) AS start
+            SELECT batch_shard AS shard, call_key, item ->> 2
+            FROM jsonb_array_elements(batch['call_keys']) AS item,
+                split_call_keys(data, item) AS call_key
         ), added AS (INSERT INTO call_index TABLE entries ON CONFLICT DO NOTHING RETURNING *)
         INSERT INTO stored_keys SELECT batch_shard, 'c'::"char", call_key FROM entries
         UNION ALL SELECT batch_shard, 'e', get_child_key(key, call_key) FROM added
         ON CONFLICT DO NOTHING;
+    END IF;
+    IF batch['dropped_call_keys'] <> '[]' THEN
+        PERFORM delete_call_keys(batch_shard, item ->> 2, ARRAY(SELECT split_call_keys(data, item)))
+        FROM jsonb_array_elements(batch['dropped_call_keys']) AS item;
     END IF;
 END $$;
 
@@ -427,8 +428,8 @@ BEGIN
         END LOOP;
     ELSIF read ->> 0 = 'expired' THEN
         FOR expired IN SELECT DISTINCT ON (updated_at, key) * FROM (
-            SELECT * FROM list_expired(read_shard, read[1]::double precision)
-            ORDER BY updated_at LIMIT read[2]::bigint) AS page ORDER BY updated_at, key
+            SELECT * FROM list_expired(read_shard, read) LIMIT read[2]::bigint
+        ) AS page ORDER BY updated_at, key
         LOOP
             RETURN QUERY SELECT expired.key, expired.status,
                 verify_value('programs', expired.state, expired.checksums);
@@ -480,20 +481,18 @@ EXCEPTION WHEN data_corrupted THEN
     END IF;
 END $$;
 
--- Performs a `ReadExpired` in which a damaged state is empty, or is omitted if its page is invalid.
+-- Performs a `ReadExpired` in which a damaged row is dormant with an empty state, or is omitted if
+-- its page is invalid.
 CREATE FUNCTION read_each_expired(read_shard integer, read jsonb, max_read_bytes bigint)
 RETURNS TABLE (key text, status smallint, value bytea) LANGUAGE plpgsql AS $$
 DECLARE
     returned_keys text[] := '{}';
 BEGIN
-    FOR key IN
-        SELECT expired.key FROM list_expired(read_shard, read[1]::double precision) AS expired
-        ORDER BY updated_at
-    LOOP
+    FOR key IN SELECT expired.key FROM list_expired(read_shard, read) AS expired LOOP
         SELECT CASE program.status WHEN -1 THEN 1 ELSE program.status END, program.value
         INTO status, value
         FROM try_read(read_shard, jsonb_build_array('program', key, '[]'::jsonb), 0) AS program;
-        CONTINUE WHEN status IS DISTINCT FROM 1 OR key = ANY (returned_keys);
+        CONTINUE WHEN coalesce(status, 0) NOT IN (1, read[3]::integer) OR key = ANY (returned_keys);
         RETURN NEXT;
         returned_keys := returned_keys || key;
         max_read_bytes := max_read_bytes - length(value);

@@ -80,6 +80,14 @@ def _translate_errors() -> Iterator[None]:
         raise error_type(f"SQLite failed: {error}") from error
 
 
+def _list_index_rows(shard: int, items: list[tuple[str, bytes]]) -> list[tuple[int, bytes, str]]:
+    return [
+        (shard, call_key, key)
+        for key, call_keys in items
+        for call_key in split_bytes(call_keys, CALL_KEY_BYTES)
+    ]
+
+
 class SqliteDatabase:
     """Every method raises `StoreUnavailableError` if the disk fails or is full.
 
@@ -376,11 +384,11 @@ class SqliteDatabase:
             )
         self._insert_rows(
             "INSERT INTO call_index VALUES (?, ?, ?, ?) ON CONFLICT DO NOTHING",
-            [
-                (shard, call_key, key)
-                for key, call_keys in batch.call_keys
-                for call_key in split_bytes(call_keys, CALL_KEY_BYTES)
-            ],
+            _list_index_rows(shard, batch.call_keys),
+        )
+        self._execute_many(
+            "DELETE FROM call_index WHERE shard = ? AND call_key = ? AND key = ?",
+            _list_index_rows(shard, batch.dropped_call_keys),
         )
         self._execute_many(
             "DELETE FROM results WHERE shard = ? AND id = ?",

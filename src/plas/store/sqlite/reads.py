@@ -104,17 +104,18 @@ class SqliteReader:
                            WHERE shard = ? AND key > ? ORDER BY key LIMIT ?"""
                 rows = self._execute(query, (shard, after_key, limit))
                 return ReadResult([StoredProgram(k, ProgramStatus(s), b"") for k, s in rows])
-            case ReadExpired(cutoff_s, limit):
-                return self._read_expired_programs(shard, cutoff_s, limit)
+            case ReadExpired(cutoff_s, limit, status):
+                return self._read_expired_programs(status, shard, cutoff_s, limit)
             case ReadResults(result_ids):
                 results = (self.read_row("results", shard, result_id) for result_id in result_ids)
                 return ReadResult(values=[row[-1] for row in results if row])
             case ReadPrompts(references):
                 return ReadResult(values=list(self._read_prompts(shard, references)))
 
-    def _read_expired_programs(self, *parameters: float) -> ReadResult:
-        query = """SELECT * FROM programs WHERE shard = ? AND status = 1 AND updated_at < ?
-                   ORDER BY updated_at LIMIT ?"""
+    def _read_expired_programs(self, status: ProgramStatus, *parameters: float) -> ReadResult:
+        # Only a literal status selects its partial index.
+        query = f"""SELECT * FROM programs WHERE shard = ? AND status = {status:d}
+                    AND updated_at < ? ORDER BY updated_at LIMIT ?"""
         result, total_bytes = ReadResult(), 0
         with closing(self._execute(query, parameters)) as rows:
             for row in rows:
