@@ -40,6 +40,7 @@ ErrorCode = Literal[
     "not_owner",  # The scheduler does not own the shard. The gateway resends to the next owner.
     "base_unknown",  # `Submit.base_key` matches no call. The gateway resends the whole prompt.
     "other_program",  # The call continues `Error.program_id`. The gateway submits it there.
+    "forwarded",  # The program is stored as `Error.program_id`. The gateway resends under that ID.
     "outcome_unknown",  # A resubmission of the change can have been answered.
     "connection_replaced",  # The client has resent the request on a later connection.
     "model_required",  # `model_name` selects several calls, or only some of the program's.
@@ -163,6 +164,8 @@ class Submit(Request):
     """The request asks for the batch class, which matters only in a program's first call."""
     waits_for_admission: bool = False
     """A new batch program gets an `AdmissionPending` instead of the error `program_rejected`."""
+    session_hash: str = ""
+    """If `program_id` does not exist, it gets a forwarding record to this session's slot."""
 
 
 class GetCall(Request):

@@ -6,6 +6,12 @@ ENGINES_PER_SHARD = 50
 TENANT_SEPARATOR = "\x1f"
 SUCCESSOR_SEPARATOR = "~plas-"
 """A program ID is hashed only up to this text, so a successor shares its predecessor's slot."""
+SESSION_SEPARATOR = "\x1e"
+"""Precedes the session's hash in the *stored ID* of an explicit program that began in a session.
+
+Such a program has the session's slot, and its own slot has a forwarding record. No client can send
+this character. See journal/session-programs.md.
+"""
 
 
 def choose_shard_count(engine_count: int) -> int:
@@ -23,7 +29,28 @@ def split_program_key(key: str) -> tuple[str, str]:
     return tenant, program_id
 
 
+def hash_session(tenant: str, session_root: str) -> str:
+    """Return the hash of the slot of the session's inferred programs, in hexadecimal."""
+    return f"{hash_program(tenant, session_root):016x}"
+
+
+def build_stored_id(program_id: str, session_hash: str) -> str:
+    return f"{program_id}{SESSION_SEPARATOR}{session_hash}"
+
+
+def get_public_id(stored_id: str) -> str:
+    """Return the program ID that clients use."""
+    return stored_id.partition(SESSION_SEPARATOR)[0]
+
+
+def get_session_hash(stored_id: str) -> str:
+    """Return "" unless `build_stored_id` has built `stored_id`."""
+    return stored_id.partition(SESSION_SEPARATOR)[2]
+
+
 def hash_program(tenant: str, program_id: str) -> int:
+    if SESSION_SEPARATOR in program_id:
+        return int(get_session_hash(program_id), 16)
     first_id = program_id.partition(SUCCESSOR_SEPARATOR)[0]
     return xxh3_64_intdigest(build_program_key(tenant, first_id).encode())
 
