@@ -48,14 +48,14 @@ TURNS.append(build_turn("b", 1, 80))
 CALL_COUNTS = [1, 3, 3, 5]
 
 
-def test_session_selects_the_shard_only_of_stock_clients(tmp_path):
+@pytest.mark.parametrize("sends_finish", [False, True])
+def test_session_selects_the_shard_and_keeps_its_cache(tmp_path, sends_finish):
     turns = [build_turn(session, index, index) for session in "abcd" for index in range(8)]
     path, settings = write_turns(tmp_path, turns), replace(STOCK_CLIENTS, shard_count=4)
+    settings = replace(settings, engine_count=8, sends_finish=sends_finish)
     for shard in range(4):
         for program in iterate_shard_programs(path, settings, shard):
             assert locate_program("t", program.session, 1, 4)[1] == shard
-        for program in iterate_shard_programs(path, replace(settings, sends_finish=True), shard):
-            assert locate_program("t", program.program_id, 1, 4)[1] == shard
     outcomes = simulate_fleet(path, settings).outcomes
     assert len(outcomes) == len(turns) and all(outcome.finish_s for outcome in outcomes)
     assert all(item.prefill_tokens == item.minimum_prefill_tokens for item in outcomes)

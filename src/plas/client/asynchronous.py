@@ -74,6 +74,7 @@ class AsyncClient:
         self._encoder = CallEncoder()
         self._open_submissions = OpenSubmissions()
         self._tenant = tenant or ""
+        self._session_id = ""
         self._model_query = "" if model is None else f"model={_quote_id(model)}"
 
     async def __aenter__(self) -> Self:
@@ -98,10 +99,28 @@ class AsyncClient:
         client._model_query = f"model={_quote_id(model)}"
         return client
 
+    def with_session(self, session_id: str) -> Self:
+        """Return a client for the programs of one conversation, on this client's connections."""
+        client = copy.copy(self)
+        client._session_id = session_id
+        return client
+
     async def submit_call(
-        self, program_id: str, call_id: str, request: CallRequest, wait_s: float = 0.0
+        self,
+        program_id: str,
+        call_id: str,
+        request: CallRequest,
+        wait_s: float = 0.0,
+        *,
+        session_id: str | None = None,
     ) -> Call:
-        """Return the call once it is final, or once it is admitted and `wait_s` has passed."""
+        """Return the call once it is final, or once it is admitted and `wait_s` has passed.
+
+        Programs whose first calls have one `session_id` share a shard and its cache.
+        """
+        if session_id:
+            client = self.with_session(session_id)
+            return await client.submit_call(program_id, call_id, request, wait_s)
         path = f"/calls/{_quote_id(call_id)}?wait_s={wait_s:g}"
         try:
             body, span = self._encoder.encode_call(request)
@@ -140,12 +159,15 @@ class AsyncClient:
                 return
             interval_s = min(2 * interval_s, MAX_ADMISSION_POLL_INTERVAL_S)
 
-    async def run_call(self, program_id: str, call_id: str, request: CallRequest) -> Call:
+    async def run_call(
+        self, program_id: str, call_id: str, request: CallRequest, *, session_id: str | None = None
+    ) -> Call:
         """Submit a call and return it once it is final."""
-        call = await self.submit_call(program_id, call_id, request, POLL_WAIT_S)
+        client = self.with_session(session_id) if session_id else self
+        call = await client.submit_call(program_id, call_id, request, POLL_WAIT_S)
         if call.is_final:
             return call
-        client = self.with_model(request.model) if request.model else self
+        client = client.with_model(request.model) if request.model else client
         return await client.wait_for_call(program_id, call_id)
 
     async def get_call(self, program_id: str, call_id: str, wait_s: float = 0.0) -> Call:
@@ -200,7 +222,8 @@ class AsyncClient:
         if not tenant.isascii():
             _quote_id(tenant)  # Text that cannot be encoded would fail the other requests' frame.
         target = f"/v1/programs/{_quote_id(program_id)}{path}"
-        if self._model_query:
-            target += ("&" if "?" in path else "?") + self._model_query
-        channel = await router.select_channel(tenant, program_id)
+        session_query = self._session_id and f"session_id={_quote_id(self._session_id)}"
+        for query in filter(None, (self._model_query, session_query)):
+            target += ("&" if "?" in target else "?") + query
+        channel = await router.select_channel(tenant, self._session_id or program_id)
         return await router.request(channel, method, target, tenant, body, span, wait_s)

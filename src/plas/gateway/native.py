@@ -20,7 +20,7 @@ from plas.gateway.native_bodies import (
 )
 from plas.gateway.pending import Operation
 from plas.gateway.steps import run_steps
-from plas.gateway.submission.native import NativeSubmission
+from plas.gateway.submission.native import NativeSubmission, parse_session_hash
 from plas.protocol import calls
 from plas.protocol.calls import Wait
 from plas.protocol.multiplex import ConnectionId
@@ -127,7 +127,8 @@ class NativeApi:
         if not isinstance(request, calls.GetResults | calls.GetProgram):
             request.model_name = _parse_model(exchange)
         owners, operation = self._owners, NativeOperation(exchange, request.program_id)
-        owners.start(operation, owners.locate(request), request, wait_s or math.inf)
+        cell, session_hash = owners.locate(request), parse_session_hash(exchange, request)
+        owners.start(operation, cell, request, wait_s or math.inf, session_hash=session_hash)
         exchange.on_disconnect = partial(owners.cancel, operation)
 
 

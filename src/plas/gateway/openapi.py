@@ -30,6 +30,7 @@ _QUERY_SCHEMAS = {
     "after": {"type": "integer", "minimum": 0, "maximum": native.MAX_SEQUENCE, "default": 0},
     "prompt_tokens": {"type": "integer", "minimum": 1, "maximum": MAX_PROMPT_TOKENS},
     "model": _ID_SCHEMA,
+    "session_id": {"type": "string"},
     "tenant": _ID_SCHEMA,
     "limit": {
         "type": "integer",
@@ -266,15 +267,15 @@ def _describe_operation(
         }
         for name in re.findall(r"\{(\w+)\}", endpoint.path)
     ]
+    query_names = endpoint.query_names + ("session_id",) * endpoint.path.startswith(PROGRAM_PATH)
     parameters += [
-        {"name": name, "in": "query", "schema": _QUERY_SCHEMAS[name]}
-        for name in endpoint.query_names
+        {"name": name, "in": "query", "schema": _QUERY_SCHEMAS[name]} for name in query_names
     ]
     if endpoint.is_completion:
         content["text/event-stream"] = {}
         parameters += [
             {"name": name, "in": "header", "schema": {"type": "string"}}
-            for name in ("X-Program-Id", "X-Call-Id")
+            for name in ("X-Program-Id", "X-Session-Id", "X-Call-Id")
         ]
     statuses = {"200": {"description": "OK", "content": content}}
     if endpoint.response_type is native_bodies.CallResponse:

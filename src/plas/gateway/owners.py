@@ -16,12 +16,13 @@ from plas.gateway.errors import convert_error
 from plas.gateway.http.exchange import HttpError, convert_exception
 from plas.gateway.moves import move_program
 from plas.gateway.pending import FutureOperation, Operation, Resubmitter, ShardQueue, Usage
+from plas.gateway.sessions import apply_session, forward_request, hide_stored_id
 from plas.gateway.timers import TimerWheel
 from plas.protocol import calls
 from plas.protocol.calls import AnyReply, Request, Submit, Wait
 from plas.protocol.engines import CommandFrame
 from plas.protocol.moves import Move, MoveNeeded, MoveOutcome, Redirect
-from plas.protocol.routing import split_program_key
+from plas.protocol.routing import SESSION_SEPARATOR, split_program_key
 from plas.protocol.slots import ShardAddress, SlotMap, SlotMapCache
 from plas.protocol.wire import PeerRole, ShardRequest
 from plas.runtime.config import ClusterConfig
@@ -75,8 +76,16 @@ class Owners:
         wait_s: float = math.inf,
         buffered_bytes: int = 0,
         resubmit: Resubmitter | None = None,
+        session_hash: str = "",
     ) -> None:
-        """After `wait_s`, a waiting request is replaced by one that is answered at once."""
+        """After `wait_s`, a waiting request is replaced by one that is answered at once.
+
+        `session_hash` is that of the session which a request names beside an explicit program.
+        """
+        operation.has_guessed_id = False
+        if session_hash and isinstance(request, Request):
+            request, operation.has_guessed_id = apply_session(request, session_hash)
+            cell = self.locate(request)
         link, settings = self.cells.use_link(cell), self.settings
         usage, tenant_usage = link.usage, None
         if self._config.auth.api_keys and isinstance(request, Request):
@@ -415,8 +424,18 @@ class Owners:
             self.fail(operation, _build_unavailable_error(error.code, error.message))
         elif operation.is_admitted and error.code in ("program_not_found", "call_not_found"):
             self.fail(operation, _build_restore_error())
-        elif not self._try_fallback(operation, error):
-            self.fail(operation, convert_error(error, self._config.time_scale))
+        elif error.code == "forwarded" or (
+            error.code == "program_not_found" and operation.has_guessed_id
+        ):
+            assert isinstance(operation.request, Request)
+            operation.request = forward_request(operation.request, error)
+            operation.has_guessed_id = False
+            self._reroute(operation)
+        else:
+            if SESSION_SEPARATOR in (program_id := getattr(operation.request, "program_id", "")):
+                hide_stored_id(error, program_id)
+            if not self._try_fallback(operation, error):
+                self.fail(operation, convert_error(error, self._config.time_scale))
 
     def _try_fallback(self, operation: Operation, error: calls.Error) -> bool:
         """Return whether another operation, which avoids `error`, has replaced `operation`."""

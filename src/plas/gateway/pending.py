@@ -24,6 +24,7 @@ class Operation(ABC):
     __slots__ = (
         "buffered_bytes",
         "connection",
+        "has_guessed_id",
         "is_admitted",
         "map_version",
         "model_usage",
@@ -45,6 +46,8 @@ class Operation(ABC):
     resubmit: Resubmitter | None
     is_admitted: bool
     """Whether `request` is the `GetCall` that has replaced an admitted `Submit`."""
+    has_guessed_id: bool
+    """Whether `request` has a stored ID that no forwarding record has confirmed."""
     retry_key: bytes
     """That of the admitted `Submit`, if `is_admitted`."""
     queue: "ShardQueue"

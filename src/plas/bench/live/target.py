@@ -110,6 +110,8 @@ class Driver:
         if target.cluster is not None and target.cluster.auth_enabled:
             program = msgspec.structs.replace(program, tenant=target.cluster.tenant)
         client = self._get_tenant_client(program.tenant)
+        if program.session is not None:
+            client = client.with_session(program.session)
         if self._transport is None:
             return NativeSession(program, program_id, self._history, client, self._poll_wait_s)
         return ChatSession(

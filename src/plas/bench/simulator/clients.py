@@ -8,7 +8,13 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from plas.bench.outcomes import ProgramOutcome, compute_program_cost, create_outcome
-from plas.bench.simulator.program_ids import PeriodicRenamer, ProgramRenamer, Session, SessionTurn
+from plas.bench.simulator.program_ids import (
+    PeriodicRenamer,
+    ProgramRenamer,
+    Session,
+    SessionTurn,
+    derive_stored_id,
+)
 from plas.bench.simulator.program_waits import ProgramWaits
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.timeline import Sample
@@ -32,6 +38,7 @@ class _ProgramRun(msgspec.Struct, gc=False):
     dependents: dict[str, list[WorkloadCall]]
     blocker_counts: dict[str, int]
     """Missing results of each call that has several dependencies."""
+    stored_id: str
     has_left: bool = False
     renamer: ProgramRenamer | None = None
 
@@ -140,7 +147,10 @@ class SimulatedClients:
 
     def _create_run(self, program: WorkloadProgram) -> _ProgramRun:
         cost = compute_program_cost(program, self._settings)
-        return _ProgramRun(program, create_outcome(program, cost), cost.call_services_s, {}, {})
+        outcome = create_outcome(program, cost)
+        return _ProgramRun(
+            program, outcome, cost.call_services_s, {}, {}, derive_stored_id(program)
+        )
 
     def _is_awaited(self, arrival_s: float) -> bool:
         end_s = self._settings.scoring.end_s
@@ -157,7 +167,7 @@ class SimulatedClients:
         self.sample.arrival_count += 1
         self.sample.offered_service_s += outcome.service_s
         self._awaited_count += self._is_awaited(program.arrival_s)
-        if (name := self._settings.get_session(program)) is not None:
+        if (name := program.session) is not None and not self._settings.sends_finish:
             session = self._sessions.setdefault((program.tenant, name), Session(name))
             run.renamer = SessionTurn(program, session)
         if program.tenant == self._settings.probe_tenant:
@@ -191,7 +201,7 @@ class SimulatedClients:
             request_id,
             0,
             program.tenant,
-            program.program_id,
+            run.stored_id,
             call.call_id,
             request_id,
             segments,

@@ -3,10 +3,10 @@
 from abc import ABC, abstractmethod
 
 from plas.bench.workload import WorkloadCall, WorkloadProgram
-from plas.gateway.compatible.programs import find_session
+from plas.gateway.compatible.programs import find_session, find_session_hash
 from plas.protocol.calls import Submit
 from plas.protocol.chat import build_output_segment
-from plas.protocol.routing import SUCCESSOR_SEPARATOR
+from plas.protocol.routing import SUCCESSOR_SEPARATOR, build_stored_id
 
 
 class ProgramRenamer(ABC):
@@ -53,6 +53,13 @@ def derive_session_root(session: str) -> str:
     found = find_session({b"x-session-id": session.encode()})
     assert found is not None
     return found.root
+
+
+def derive_stored_id(program: WorkloadProgram) -> str:
+    """Return the ID under which a shard stores `program` if its client names it."""
+    headers = {b"x-session-id": (program.session or "").encode()}
+    session_hash = find_session_hash(headers, program.tenant, program.program_id)
+    return build_stored_id(program.program_id, session_hash) if session_hash else program.program_id
 
 
 class Session:

@@ -81,10 +81,6 @@ class SimulationSettings(msgspec.Struct, frozen=True, kw_only=True):
             self.engine_preset,
         )
 
-    def get_session(self, program: WorkloadProgram | ProgramHeader) -> str | None:
-        """A client that finishes its program names it, and the gateway then ignores the session."""
-        return None if self.sends_finish else program.session
-
     def resize_fleet(self, engine_count: int, shard_count: int | None = None) -> Self:
         """Simulated shards share no engine, so there are at most as many as a model has engines."""
         settings = msgspec.structs.replace(self, engine_count=engine_count)
@@ -146,7 +142,7 @@ def iterate_shard_programs(
     source: WorkloadSource, settings: SimulationSettings, shard: int
 ) -> Iterator[WorkloadProgram]:
     def is_in_shard(program: WorkloadProgram | ProgramHeader) -> bool:
-        session = settings.get_session(program)
+        session = program.session
         root = program.program_id if session is None else derive_session_root(session)
         return locate_program(program.tenant, root, 1, settings.shard_count)[1] == shard
 

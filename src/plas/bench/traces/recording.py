@@ -8,6 +8,7 @@ from plas.bench.traces.shared_text import Overlap, build_call_prefixes
 from plas.bench.workload import PrefixPart, WorkloadCall, WorkloadProgram
 from plas.gateway.identifiers import DERIVED_ID_PREFIX
 from plas.protocol.call_keys import get_root
+from plas.protocol.routing import get_session_hash
 from plas.protocol.segments import SEGMENT_BYTES, list_token_counts
 from plas.protocol.statistics import RecordedCall
 
@@ -91,7 +92,8 @@ def _convert_calls(
 
 def _name_sessions(programs: list[list[RecordedCall]]) -> list[str | None]:
     """The turns of a session share a root. A derived root only means an equal opening."""
-    roots = [(calls[0].tenant, get_root(calls[0].program_id)) for calls in programs]
+    ids = [(calls[0].tenant, calls[0].program_id) for calls in programs]
+    roots = [(tenant, get_session_hash(name) or get_root(name)) for tenant, name in ids]
     names = {
         root: f"s{number}"
         for number, (root, count) in enumerate(Counter(roots).items())

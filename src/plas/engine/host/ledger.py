@@ -10,6 +10,7 @@ import msgspec
 from plas.engine.clock import ModelClock
 from plas.engine.host.group import EngineGroup
 from plas.protocol.engines import HostReport, Snapshot, Work
+from plas.protocol.routing import get_public_id
 from plas.runtime.config import ConfigError
 
 LEDGER_INTERVAL_S = 0.5
@@ -76,7 +77,7 @@ class Ledger:
                 entries.append(
                     LedgerEntry(
                         dispatch.tenant,
-                        dispatch.program_id,
+                        get_public_id(dispatch.program_id),
                         dispatch.call_id,
                         dispatch.attempt,
                         self.engine_names[report.engine],

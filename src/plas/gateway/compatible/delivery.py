@@ -19,6 +19,7 @@ from plas.gateway.pending import Operation
 from plas.protocol import calls
 from plas.protocol.calls import Admitted, Call
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, LOGPROBS_CHANNEL, UNLISTED_VARIANT_CAUSE
+from plas.protocol.routing import get_public_id
 from plas.protocol.segments import find_context_overflow
 
 REDIRECT_AFTER_S = FETCH_TIMEOUT_S - 20
@@ -145,7 +146,8 @@ class Completion(Operation):
     def _identify_call(self, program_id: str, call_id: str) -> None:
         """An empty `program_id` stands for that of the request."""
         assert isinstance(self.request, calls.Request)
-        program_id = self._renderer.program_id = program_id or self.request.program_id
+        program_id = get_public_id(program_id or self.request.program_id)
+        self._renderer.program_id = program_id
         self._id_headers = f"X-Program-Id: {program_id}\r\nX-Call-Id: {call_id}\r\n".encode()
 
 

@@ -15,7 +15,7 @@ from plas.gateway.identifiers import DERIVED_ID_PREFIX, MAX_ID_LENGTH, find_boun
 from plas.gateway.prompts import decode_message
 from plas.protocol.call_keys import get_root
 from plas.protocol.chat import ChatMessage, build_message_segment
-from plas.protocol.routing import SUCCESSOR_SEPARATOR
+from plas.protocol.routing import SUCCESSOR_SEPARATOR, hash_session
 
 CODEX_PARENT_HEADER = b"x-codex-parent-thread-id"
 SUBAGENT_HEADERS = frozenset(
@@ -61,6 +61,13 @@ def find_session(headers: dict[bytes, bytes]) -> Session | None:
     if len(root) > MAX_ROOT_LENGTH or SUCCESSOR_SEPARATOR in root or not is_valid_id(root):
         root = f"session-{xxh3_64_hexdigest(value)}"
     return Session(root, not SUBAGENT_HEADERS.isdisjoint(headers))
+
+
+def find_session_hash(headers: dict[bytes, bytes], tenant: str, program_id: str) -> str:
+    """Return the hash of the request's session, or "" if that gives `program_id` no other slot."""
+    if (session := find_session(headers)) is None or session.root == get_root(program_id):
+        return ""
+    return hash_session(tenant, session.root)
 
 
 def select_root(tenant: str, call_id: str, opening: Sequence[EncodedMessage]) -> str:

@@ -6,7 +6,7 @@ from math import inf
 from plas.gateway.call_sender import CallSender
 from plas.gateway.compatible.delivery import Completion, ParentRead, StreamedCompletion
 from plas.gateway.compatible.models import DEFAULT_MODEL
-from plas.gateway.compatible.programs import find_session
+from plas.gateway.compatible.programs import find_session, find_session_hash
 from plas.gateway.compatible.requests import (
     Api,
     CompletionRequest,
@@ -183,9 +183,11 @@ class CompletionSender(CallSender):
         request: calls.Request,
         on_error: Resubmitter,
     ) -> None:
-        owners = self.gateway.owners
+        owners, session_hash = self.gateway.owners, ""
+        if not self.is_inferred:
+            session_hash = find_session_hash(self.headers, self.tenant, request.program_id)
         cell = owners.locate(request)
-        owners.start(operation, cell, request, inf, len(self.body), on_error)
+        owners.start(operation, cell, request, inf, len(self.body), on_error, session_hash)
         self.exchange.on_disconnect = operation.handle_disconnect
 
 

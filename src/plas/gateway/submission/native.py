@@ -9,6 +9,7 @@ from typing import NoReturn
 import msgspec
 
 from plas.gateway.call_sender import CallSender
+from plas.gateway.compatible.programs import find_session_hash
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error, decode_json
 from plas.gateway.http.exchange import Exchange, HttpError
@@ -19,7 +20,7 @@ from plas.gateway.native_bodies import translate_call
 from plas.gateway.pending import Operation, Resubmitter
 from plas.gateway.steps import Steps
 from plas.gateway.submission.repeats import deliver_if_admitted, deliver_repeat
-from plas.protocol.calls import Error, Submit, Wait
+from plas.protocol.calls import Error, Request, Submit, Wait
 
 
 class _Identity(msgspec.Struct, gc=False):
@@ -27,6 +28,13 @@ class _Identity(msgspec.Struct, gc=False):
 
 
 _identity_decoder = msgspec.json.Decoder(_Identity)
+
+
+def parse_session_hash(exchange: Exchange, request: Request) -> str:
+    """The query parameter replaces the header, which a multiplexed request cannot have."""
+    session_id = exchange.get_query("session_id")
+    headers = {b"x-session-id": session_id.encode()} if session_id else exchange.headers
+    return find_session_hash(headers, request.tenant, request.program_id)
 
 
 class NativeSubmission(CallSender):
@@ -101,6 +109,6 @@ class NativeSubmission(CallSender):
         owners, exchange, operation = self.gateway.owners, self.exchange, self._create_operation()
         if isinstance(exchange, MultiplexedExchange):
             request.connection_id = exchange.channel.connection_id
-        cell = owners.locate(request)
-        owners.start(operation, cell, request, self._wait_s, len(self.body), on_error)
+        cell, session_hash = owners.locate(request), parse_session_hash(exchange, request)
+        owners.start(operation, cell, request, self._wait_s, len(self.body), on_error, session_hash)
         exchange.on_disconnect = partial(owners.cancel, operation)

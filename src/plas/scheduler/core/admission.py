@@ -85,11 +85,14 @@ class Admission:
         if error := submission.find_program_error(program, request, self._limits):
             raise error
         pool = model_selection.select_pool(self._pools, program, request)
+        if not program.call_count:
+            self._aliases.inherit_engines(program)
         call = self._build_call(program, pool, request, now)
         if not program.call_count:
             settings = self._pools.get_tenant_settings(program.tenant)
             program.is_batch = request.is_batch or settings.service_class == "batch"
             self._admit_program(program, pool, now)
+            self._aliases.discard_session(program)
         else:
             self._admit_further_call(call, pool, now)
         program.is_inferred = request.is_inferred and (

@@ -8,6 +8,7 @@ from collections import OrderedDict
 
 import msgspec
 
+from plas.protocol.routing import SESSION_SEPARATOR, get_session_hash
 from plas.protocol.segments import SEGMENT_BYTES
 from plas.scheduler.core.state import Program
 from plas.scheduler.log.records import CallSummary
@@ -38,6 +39,17 @@ class Aliases:
         """Make `program` the only target of its `session_alias`."""
         self._pop_target(program.tenant, program.session_alias)
         self._register(program, program.session_alias)
+
+    def inherit_engines(self, program: Program) -> None:
+        """Give a new explicit program of a session the engines of that session's last result."""
+        if session_hash := get_session_hash(program.program_id):
+            program.session_alias = (SESSION_SEPARATOR + session_hash).encode()
+            if target := self.find(program.tenant, program.session_alias):
+                program.inherited_engines = target.last_engines
+
+    def discard_session(self, program: Program) -> None:
+        """Keep programs that start together, such as subagents, from inheriting one engine."""
+        self._pop_target(program.tenant, program.session_alias)
 
     def register_reply(self, program: Program, prompt: bytes, output_segment: bytes) -> None:
         """Register an inferred program after a call with the segments `prompt` has completed."""

@@ -10,6 +10,7 @@ from plas.protocol.calls import AnyReply, Call, CallStatus, Counters
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, UNLISTED_VARIANT_CAUSE, Finished
 from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
+from plas.protocol.routing import SESSION_SEPARATOR
 from plas.protocol.settings import Limits
 from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.aliases import Aliases
@@ -253,6 +254,8 @@ class Lifecycle:
                 call.member.awaits_tool_results = bool(report.tool_calls)
                 program.has_ended |= not (report.tool_calls or _continues_in_other_model(call))
             self._aliases.register_reply(program, record.segments or call.prompt, output_segment)
+        elif SESSION_SEPARATOR in program.program_id:
+            self._aliases.register_session(program)
         return self._finalize(call, result, output_segment, now)
 
     def _terminate_call(

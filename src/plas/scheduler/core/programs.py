@@ -40,7 +40,9 @@ def restore_dormant_program(stored: StoredProgram, now: float) -> Program:
     if is_program_lost(stored):
         return build_lost_program(key, now)
     if stored.status == ProgramStatus.DELETED:
-        return Program(key, *split_program_key(key), now, now, is_finished=True, is_deleted=True)
+        program = Program(key, *split_program_key(key), now, now, is_finished=True, is_deleted=True)
+        program.forwarding_hash = stored.state.decode()
+        return program
     snapshot = decode_snapshot(stored.state)
     return restore_program(key, snapshot, list(map(decode_summary, snapshot.summaries)), now)
 
@@ -252,6 +254,12 @@ class Programs:
     def _make_dormant(self, program: Program, now: float) -> None:
         if program.is_live:
             self._pools.by_model[program.get_member().model].statistics.record_program_end(program)
+        self.unload(program, now)
+
+    def add_forwarding_record(self, program: Program, session_hash: str, now: float) -> None:
+        """Store a tombstone for `program`, which has no call, so that its ID stays taken here."""
+        program.is_finished = program.is_deleted = True
+        program.forwarding_hash = session_hash
         self.unload(program, now)
 
     def unload(self, program: Program, now: float) -> None:

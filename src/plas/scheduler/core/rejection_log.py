@@ -3,7 +3,7 @@
 from collections import deque
 from itertools import takewhile
 
-from plas.protocol.routing import hash_program
+from plas.protocol.routing import get_public_id, hash_program
 from plas.protocol.statistics import (
     REJECTION_WINDOW_S,
     FirstRejection,
@@ -33,7 +33,7 @@ class RejectionLog:
         tenant.request_counts[reason] = tenant.request_counts.get(reason, 0) + 1
         tenant.last_unix_s = now
         if is_first:
-            program_hash = hash_program(program.tenant, program.program_id)
+            program_hash = hash_program(program.tenant, get_public_id(program.program_id))
             self._first_rejections.append(FirstRejection(now, program.tenant, program_hash))
 
     def list_tenants(self, now: float) -> list[str]:

@@ -7,6 +7,7 @@ from plas.protocol import calls
 from plas.protocol.call_keys import get_root
 from plas.protocol.calls import ProgramRequest, Wait
 from plas.protocol.engines import Poll
+from plas.protocol.routing import SESSION_SEPARATOR, build_stored_id
 from plas.scheduler.core import model_selection, submission
 from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.admission import Admission
@@ -79,8 +80,7 @@ class RequestHandler:
         try:
             # The call index lacks the ID of an inferred call, so a successor can admit it.
             if program.is_deleted and not (type(request) is calls.Submit and request.is_inferred):
-                reply = build_deleted_error(request.request_id, request.program_id)
-                self._commits.add_reply(peer, reply)
+                self._answer_from_tombstone(peer, request, program)
                 return
             if not program.call_count and request_type is not calls.Submit:
                 message = f"program {request.program_id!r} has no admitted call"
@@ -95,7 +95,20 @@ class RequestHandler:
                 self._late_changes.record_miss(program.key, now)
             self._commits.add_reply(peer, error.build_reply(request.request_id))
 
+    def _answer_from_tombstone(self, peer: int, request: ProgramRequest, program: Program) -> None:
+        reply = build_deleted_error(request.request_id, request.program_id)
+        if program.forwarding_hash:
+            if isinstance(request, calls.ChangeRequest):  # Only this shard knows earlier misses.
+                self._late_changes.check_change(request)
+            stored_id = build_stored_id(program.program_id, program.forwarding_hash)
+            reply = calls.Error(request.request_id, "forwarded", "", program_id=stored_id)
+        self._commits.add_reply(peer, reply)
+
     def _submit_call(self, peer: int, request: calls.Submit, program: Program, now: float) -> None:
+        if request.session_hash and not program.call_count:
+            self._programs.add_forwarding_record(program, request.session_hash, now)
+            self._answer_from_tombstone(peer, request, program)
+            return
         waiter = Waiter(peer, request.request_id, request.wait)
         if _collides_with_explicit_program(program, request):
             raise RequestError("program_finished", "another client has named this program")
@@ -290,6 +303,7 @@ class RequestHandler:
             if not program.is_live:
                 submission.reserve_snapshot(self._commits, program)
             program.is_finished = True
+            program.has_ended |= SESSION_SEPARATOR in program.program_id
             self._commits.mark_changed(program)
             self._programs.retire_if_done(program, now)
         self._get_program(peer, request, program, now)

@@ -156,8 +156,11 @@ class Program(msgspec.Struct, gc=False, eq=False):
     is_inferred: bool = False
     """Whether all of its calls had `Submit.is_inferred`."""
     has_ended: bool = False
-    """Set by `Submit.ends_program`. The program then takes no new inferred call."""
+    """Set by `Submit.ends_program`, after which the program takes no new inferred call, and by the
+    finish of a session's explicit program. The session's next program can reuse its context."""
     session_alias: bytes = b""
+    forwarding_hash: str = ""
+    """If set, this is a tombstone, and the program is stored in the slot of that session hash."""
     unstored_call_keys: list[bytes] = []
     """Its entries in the call index that have no row yet."""
     abandonments: dict[str, AbandonmentRecord] = {}

@@ -273,7 +273,9 @@ def _compute_purge_number(batch: Batch, transaction: Transaction) -> int:
 
 def _write_dormant_program(batch: Batch, program: Program) -> None:
     if program.is_deleted:
-        batch.programs.append((program.key, ProgramStatus.DELETED, b""))
+        batch.programs.append(
+            (program.key, ProgramStatus.DELETED, program.forwarding_hash.encode())
+        )
         batch.dropped_results += [call.result_id for call in iterate_newest_first(program)]
     else:
         snapshot = ProgramSnapshot(_build_full_record(program), list(program.history.values()))

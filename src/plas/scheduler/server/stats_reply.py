@@ -9,6 +9,7 @@ from typing import Literal
 import msgspec
 
 from plas.protocol.calls import GetStats, ShardStats
+from plas.protocol.routing import get_public_id
 from plas.protocol.statistics import (
     CALL_COUNT_LABELS,
     LOAD_WINDOW_S,
@@ -181,7 +182,9 @@ class _Scope:
             slowdown_counts=self._count_slowdowns(intervals),
             unadmitted_program_count=sum(item.unadmitted_program_count for item in intervals),
             recent_programs=[
-                ProgramSummary(p.tenant, p.program_id, p.call_count, p.attained_service_us)
+                ProgramSummary(
+                    p.tenant, get_public_id(p.program_id), p.call_count, p.attained_service_us
+                )
                 for p in islice(programs, RECENT_PROGRAM_COUNT)
             ],
         )
