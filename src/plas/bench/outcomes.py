@@ -146,6 +146,7 @@ class ProgramOutcome(msgspec.Struct, gc=False):
     cold_tokens: int = 0
     call_latencies_s: list[float] | None = None
     """The latency of each completed call. A simulation records it for the probe tenant."""
+    is_batch: bool = False
 
     def record_call(
         self, new_tokens: int, prefill_tokens: int, max_wait_s: float, was_promoted: bool
@@ -171,6 +172,7 @@ def create_outcome(program: WorkloadProgram, cost: ProgramCost) -> ProgramOutcom
         cost.service_s,
         len(program.calls),
         cold_tokens=cost.cold_tokens,
+        is_batch=program.is_batch,
     )
 
 
@@ -182,4 +184,6 @@ def write_outcomes(path: Path, outcomes: Iterable[ProgramOutcome]) -> None:
     with open_output_file(path) as file:
         for outcome in sorted(outcomes, key=lambda outcome: outcome.arrival_s):
             row = {field: getattr(outcome, field) for field in _EXPORTED_FIELDS}
+            if outcome.is_batch:
+                row["service_class"] = "batch"
             file.write(msgspec.json.encode(row) + b"\n")

@@ -68,8 +68,25 @@ class ProbeScore(msgspec.Struct):
     """The p90 latency of the tenant's calls after a program's first `SHORT_PROGRAM_MAX_CALLS`."""
 
 
+class BatchScore(msgspec.Struct):
+    """The figures of the batch programs. A completion time includes the wait for admission."""
+
+    program_count: int
+    unfinished_count: int
+    mean_completion_s: float
+    completion_s: Percentiles
+    programs_per_hour: float
+    useful_service_rate: float
+    refused_share: float
+    max_wait_s: float
+    prefill_over_minimum: float
+
+
 class Report(msgspec.Struct):
-    """Counts the programs that arrive in `scoring`. JSON has null for an infinite value."""
+    """Counts the programs that arrive in `scoring`. JSON has null for an infinite value.
+
+    Beside interactive programs, batch programs count only in the last two fields.
+    """
 
     scoring: ScoringWindow
     program_count: int
@@ -96,6 +113,9 @@ class Report(msgspec.Struct):
     rejected_mean_completion_s: float | None
     """The mean completion time of the programs that were rejected at least once."""
     probe: ProbeScore | None
+    useful_service_rate: float = 0.0
+    """The engines that the programs which finish in `scoring` keep busy with a perfect cache."""
+    batch: BatchScore | None = None
 
 
 def compute_percentiles(values: Sequence[float]) -> Percentiles:
@@ -138,13 +158,21 @@ def _find_worst_large_tenant(short_outcomes: Sequence[ProgramOutcome]) -> Tenant
     return max(scores, key=lambda score: score.short_slowdown.p99 or 0, default=None)
 
 
-def _compute_programs_per_hour(outcomes: Sequence[ProgramOutcome], scoring: ScoringWindow) -> float:
-    """Count the completions inside the window, whenever those programs arrived."""
-    finish_times = [outcome.finish_s for outcome in outcomes if outcome.finish_s is not None]
-    end_s = max(finish_times, default=0.0) if scoring.end_s is None else scoring.end_s
-    if end_s <= scoring.start_s:
-        return 0.0
-    return 3600 * sum(map(scoring.contains, finish_times)) / (end_s - scoring.start_s)
+def _measure_throughput(
+    outcomes: Sequence[ProgramOutcome], scoring: ScoringWindow
+) -> tuple[float, float]:
+    """Return the programs per hour and the service per second that finish inside the window."""
+    finished = [(item.finish_s, item.service_s) for item in outcomes if item.finish_s is not None]
+    end_s = max(finished, default=(0.0,))[0] if scoring.end_s is None else scoring.end_s
+    if (duration_s := end_s - scoring.start_s) <= 0:
+        return 0.0, 0.0
+    services_s = [service_s for finish_s, service_s in finished if scoring.contains(finish_s)]
+    return 3600 * len(services_s) / duration_s, sum(services_s) / duration_s
+
+
+def _compute_prefill_ratio(outcomes: Sequence[ProgramOutcome]) -> float:
+    minimum_tokens = sum(outcome.minimum_prefill_tokens for outcome in outcomes)
+    return sum(outcome.prefill_tokens for outcome in outcomes) / max(minimum_tokens, 1)
 
 
 def _select_short(outcomes: Sequence[ProgramOutcome]) -> list[ProgramOutcome]:
@@ -186,13 +214,31 @@ def _score_probe(outcomes: Sequence[ProgramOutcome], tenant: str) -> ProbeScore:
     )
 
 
+def _score_batch(outcomes: Sequence[ProgramOutcome], scoring: ScoringWindow) -> BatchScore | None:
+    batch = [outcome for outcome in outcomes if outcome.is_batch]
+    if not (scored := [outcome for outcome in batch if scoring.contains(outcome.arrival_s)]):
+        return None
+    completions_s, group = list(map(_get_completion_s, scored)), _score_group(scored)
+    return BatchScore(
+        len(scored),
+        completions_s.count(math.inf),
+        float(np.mean(completions_s)),
+        compute_percentiles(completions_s),
+        *_measure_throughput(batch, scoring),
+        group.rejected_share,
+        group.max_wait_s,
+        _compute_prefill_ratio(scored),
+    )
+
+
 def build_report(
     outcomes: Sequence[ProgramOutcome], scoring: ScoringWindow, probe_tenant: str | None = None
 ) -> Report:
     """If no program arrives in `scoring`, as in the first lines of a file, score all of them."""
-    scored = [outcome for outcome in outcomes if scoring.contains(outcome.arrival_s)]
+    interactive = [outcome for outcome in outcomes if not outcome.is_batch] or outcomes
+    scored = [outcome for outcome in interactive if scoring.contains(outcome.arrival_s)]
     if not scored:
-        scored, scoring = list(outcomes), ScoringWindow(stop_s=scoring.stop_s)
+        scored, scoring = list(interactive), ScoringWindow(stop_s=scoring.stop_s)
     short = _select_short(scored)
     long = [outcome for outcome in scored if outcome.call_count >= LONG_PROGRAM_MIN_CALLS]
     interval_slowdowns = _compute_slowdown_by_key(
@@ -201,7 +247,6 @@ def build_report(
     intervals = [ArrivalInterval(*item) for item in sorted(interval_slowdowns.items())]
     total = _score_group(scored)
     call_count = sum(outcome.completed_call_count for outcome in scored)
-    minimum_prefill_tokens = sum(outcome.minimum_prefill_tokens for outcome in scored)
     return Report(
         scoring=scoring,
         program_count=len(scored),
@@ -216,11 +261,11 @@ def build_report(
         work_deciles=_compute_work_deciles(scored),
         mean_completion_s=_compute_mean([_get_completion_s(o) for o in scored]) or math.inf,
         long_completion_s=compute_percentiles([_get_completion_s(outcome) for outcome in long]),
-        programs_per_hour=_compute_programs_per_hour(outcomes, scoring),
+        programs_per_hour=_measure_throughput(interactive, scoring)[0],
         refused_share=total.rejected_share,
         promoted_call_share=sum(o.promoted_call_count for o in scored) / max(call_count, 1),
         max_wait_s=total.max_wait_s,
-        prefill_over_minimum=sum(o.prefill_tokens for o in scored) / max(minimum_prefill_tokens, 1),
+        prefill_over_minimum=_compute_prefill_ratio(scored),
         intervals=intervals,
         max_program_wait_s=max(filter(None, (o.max_program_wait_s for o in scored)), default=None),
         goodput=_compute_mean(
@@ -230,6 +275,8 @@ def build_report(
             [_get_completion_s(outcome) for outcome in scored if outcome.refusal_count]
         ),
         probe=None if probe_tenant is None else _score_probe(scored, probe_tenant),
+        useful_service_rate=_measure_throughput(outcomes, scoring)[1],
+        batch=_score_batch(outcomes, scoring),
     )
 
 

@@ -7,6 +7,7 @@ from plas.bench.report import (
     GOODPUT_MAX_SLOWDOWN,
     LONG_PROGRAM_MIN_CALLS,
     SHORT_PROGRAM_MAX_CALLS,
+    BatchScore,
     Percentiles,
     ProbeScore,
     Report,
@@ -46,6 +47,19 @@ def _format_probe(probe: ProbeScore) -> list[tuple[str, str]]:
     label = f"Call p90 of {probe.tenant}, first {SHORT_PROGRAM_MAX_CALLS} calls / later, s"
     latencies = map(format_number, (probe.early_call_p90_s, probe.late_call_p90_s))
     return [*rows, (label, " / ".join(latencies))]
+
+
+def _format_batch(batch: BatchScore) -> list[tuple[str, str]]:
+    return [
+        ("Batch programs", f"{batch.program_count:,}, {batch.unfinished_count:,} unfinished"),
+        ("  mean completion time, s", format_number(batch.mean_completion_s)),
+        ("  completion time p50 / p99 / p99.9, s", _format_percentiles(batch.completion_s)),
+        ("  programs per hour", format_number(batch.programs_per_hour)),
+        ("  useful work, in engines", format_number(batch.useful_service_rate)),
+        ("  rejected at least once", f"{batch.refused_share:.2%}"),
+        ("  longest wait of a runnable call, s", format_number(batch.max_wait_s)),
+        ("  prefill tokens over the minimum", f"{batch.prefill_over_minimum:.2f}x"),
+    ]
 
 
 def format_report(report: Report) -> str:
@@ -93,7 +107,10 @@ def format_report(report: Report) -> str:
         ("Longest wait of a runnable call, s", format_number(report.max_wait_s)),
         ("Longest wait of a runnable program, s", format_number(report.max_program_wait_s)),
         ("Prefill tokens over the minimum", f"{report.prefill_over_minimum:.2f}x"),
+        ("The fleet's useful work, in engines", format_number(report.useful_service_rate)),
     ]
+    if report.batch:
+        rows += _format_batch(report.batch)
     if report.probe:
         rows += _format_probe(report.probe)
     return format_table(rows)

@@ -9,6 +9,7 @@ import msgspec
 
 from plas.bench.files import open_output_file, read_json_lines
 from plas.bench.metadata import Identifier, Seconds, WorkloadMetadata
+from plas.protocol.settings import ServiceClass
 from plas.runtime.config import ConfigError
 
 TokenCount = Annotated[int, msgspec.Meta(ge=0, le=100_000_000)]
@@ -50,6 +51,11 @@ class WorkloadProgram(msgspec.Struct, gc=False, omit_defaults=True):
     """The same as for a call, of `prefix` in the first call's model."""
     session: Identifier | None = None
     """A tenant's programs with one value are the turns of one conversation."""
+    service_class: ServiceClass = "interactive"
+
+    @property
+    def is_batch(self) -> bool:
+        return self.service_class == "batch"
 
     def get_call_prefix(self, call: WorkloadCall) -> tuple[PrefixPart, ...]:
         """Return the text with which the prompt of a `call` without a parent starts."""

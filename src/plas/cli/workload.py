@@ -19,7 +19,7 @@ from plas.bench.metadata import (
 )
 from plas.bench.report_text import format_table
 from plas.bench.scenarios.catalog import SCENARIOS, STEADY_RATE, SWING_RATE
-from plas.bench.scenarios.generator import REFERENCE_LOAD, GeneratedWorkload
+from plas.bench.scenarios.generator import REFERENCE_LOAD, GeneratedWorkload, add_batch_programs
 from plas.bench.traces.arrivals import assign_arrivals, repeat_conversations
 from plas.bench.traces.limits import Adjustment, ImportLimits
 from plas.bench.traces.mooncake import TIMESTAMP_UNITS_PER_S
@@ -141,6 +141,13 @@ def _add_common_arguments(parser: argparse.ArgumentParser) -> None:
         help="number of engines that the load refers to (default: %(default)s)",
     )
     parser.add_argument(
+        "--batch-load",
+        type=parse_non_negative_float,
+        default=0.0,
+        metavar="LOAD",
+        help="add this load of rollouts and evaluations in the batch class (default: none)",
+    )
+    parser.add_argument(
         "-o",
         "--output",
         "--out",
@@ -178,6 +185,7 @@ def _generate_workload(arguments: argparse.Namespace) -> None:
         period_s,
         arguments.periods * period_s if arguments.periods else arguments.duration_s,
         arguments.steady,
+        arguments.batch_load,
     )
     _write_programs(arguments, workload.generate_programs(), workload.metadata)
 
@@ -199,7 +207,7 @@ def _import_traces(arguments: argparse.Namespace) -> None:
         originals = sorted(progress, key=lambda item: item.programs[0].program_id)
     print(f"read {len(originals):,} conversations", file=sys.stderr)
     rng = np.random.default_rng(arguments.seed)
-    load = arguments.load
+    load, batch_load = arguments.load, arguments.batch_load
     duration_s = arguments.duration_s or SWING.period_s * (
         SWING.period_count if arguments.swing else 1
     )
@@ -221,12 +229,18 @@ def _import_traces(arguments: argparse.Namespace) -> None:
         engine_count=arguments.engines,
         model_engine_counts=divide_engines(arguments.engines, recorded_engines.model_engine_counts),
         scoring=scoring,
-        source_digest=compute_source_digest(originals, duration_s, arguments.swing),
+        source_digest=compute_source_digest(
+            originals, duration_s, arguments.swing, *filter(None, [batch_load])
+        ),
     )
     rate = SWING_RATE if arguments.swing else STEADY_RATE
-    programs = assign_arrivals(
+    programs: Iterable[WorkloadProgram] = assign_arrivals(
         conversations, duration_s, rate, SWING.period_s, rng, counts, bool(load)
     )
+    if batch_load:
+        programs = add_batch_programs(
+            programs, arguments.engines, batch_load, arguments.seed, duration_s
+        )
     for adjustment in Adjustment:
         if counts[adjustment]:
             print(f"{counts[adjustment]:>8,} {adjustment.value}", file=sys.stderr)

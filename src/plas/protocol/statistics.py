@@ -252,6 +252,7 @@ class RecordedCall(msgspec.Struct, gc=False):
     """The hashes and lengths of the prompt's first messages, which reveal shared prefixes."""
     model: str = ""
     cached_tokens: int = 0
+    is_batch: bool = False
 
 
 class RecordedCalls(msgspec.Struct, gc=False):

@@ -104,6 +104,8 @@ class ChatSession(Session):
         self._is_streaming = is_streaming
         self._id_headers = id_headers
         self._options: dict[str, object] = {"ignore_eos": True}
+        if program.is_batch:
+            self._options["service_tier"] = "flex"
         if is_streaming:
             self._options |= {"stream": True, "stream_options": {"include_usage": True}}
         self._is_turn = program.session is not None and id_headers == STOCK_ID_HEADERS

@@ -54,9 +54,12 @@ class NativeSession(Session):
             tokens,
             Simulation(tokens),
             model=call.model,
+            service_tier="flex" if self.program.is_batch else None,
             ignore_eos=True,
         )
-        samples_service = history is not None and random.random() < SERVICE_SAMPLE_SHARE
+        # A short wait would also shorten a batch program's wait for admission.
+        is_sampled = history is not None and (call.depends_on or not self.program.is_batch)
+        samples_service = is_sampled and random.random() < SERVICE_SAMPLE_SHARE
         wait_s = SERVICE_SAMPLE_WAIT_S if samples_service else self._poll_wait_s
         state = await client.submit_call(program_id, call_id, request, wait_s)
         while not state.is_final:

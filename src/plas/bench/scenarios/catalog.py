@@ -17,12 +17,23 @@ SWING_RATE: RateProfile = tuple(
 STEADY_RATE: RateProfile = ((0, 1), (1, 1))
 
 
+class Grouping(msgspec.Struct, frozen=True):
+    """Programs that arrive together, and have the last part of their prefix to themselves."""
+
+    program_count: int
+    spread_s: float = 0.0
+    is_burst: bool = False
+    """A burst has `program_count` programs per engine. Bursts are too few for a Poisson process to
+    offer the load, so one starts at a random time in each of equal intervals."""
+
+
 class Stream(msgspec.Struct, frozen=True):
-    """A Poisson process of programs."""
+    """A Poisson process of programs, or of groups of them."""
 
     programs: ProgramDistribution = ProgramDistribution()
     load_share: float = 1.0
     rate: RateProfile = SWING_RATE
+    grouping: Grouping | None = None
 
 
 class Scenario(msgspec.Struct, frozen=True):
@@ -62,6 +73,34 @@ _LONG_PROGRAM_TENANT = Scenario(
     ),
     probe_tenant="long-0",
 )
+_BATCH_TENANT = Population("batch", 1)
+_ROLLOUTS = ProgramDistribution(
+    call_count=LogNormal(20, 0.7, 3, 150),
+    prefix=(Population("rollout-system", 1, 1500), Population("task", 1, 3000)),
+    tenants=_BATCH_TENANT,
+    first_tokens=LogNormal(10.5, 0, 10, 10),
+    output_tokens=LogNormal(300, 0.9, 8, 4000),
+    delay_s=LogNormal(1, 1.2, 0.02, 300),
+    fan_out_share=0.0,
+    service_class="batch",
+)
+_EVALUATIONS = ProgramDistribution(
+    call_count=LogNormal(1.5, 0, 1, 1),
+    prefix=(Population("evaluation", 1, 1000),),
+    tenants=_BATCH_TENANT,
+    first_tokens=LogNormal(4000, 0.9, 100, 28_000),
+    output_tokens=LogNormal(800, 0.9, 8, 4000),
+    service_class="batch",
+)
+
+
+def build_batch_streams(load_share: float) -> tuple[Stream, Stream]:
+    """Return groups of rollouts of one prompt, and bursts of one-call evaluations."""
+    return (
+        Stream(_ROLLOUTS, 0.7 * load_share, STEADY_RATE, Grouping(16)),
+        Stream(_EVALUATIONS, 0.3 * load_share, STEADY_RATE, Grouping(100, 10.0, True)),
+    )
+
 
 SCENARIOS: dict[str, Scenario] = {
     "swing": Scenario("demand swings threefold in each period"),
@@ -137,6 +176,11 @@ SCENARIOS: dict[str, Scenario] = {
         (Stream(ProgramDistribution(model_mix=ModelMix(0.3, 0.2, 0.7))),),
         model_weights={LARGE_MODEL: 3, SMALL_MODEL: 1},
     ),
+    "rollouts": Scenario(
+        "swing, and half of the load in one tenant's batch work: rollouts and evaluations",
+        (Stream(load_share=0.5), *build_batch_streams(0.5)),
+    ),
+    "batch": Scenario("only the batch work of rollouts", build_batch_streams(1.0)),
     "overload-burst": Scenario(
         "the steady load for 1,800 s, twice that for 600 s, then half of it for 1,200 s",
         (Stream(rate=((0, 1), (1 / 2, 1), (1 / 2, 2), (2 / 3, 2), (2 / 3, 0.5), (1, 0.5))),),

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from plas.bench.outcomes import compute_program_cost
 from plas.bench.scenarios.models import ModelMix
 from plas.bench.workload import PrefixPart, WorkloadCall, WorkloadProgram
+from plas.protocol.settings import ServiceClass
 
 ZIPF_EXPONENT = 1.1
 _BLOCK_SIZE = 16_384
@@ -69,6 +70,7 @@ class ProgramDistribution(msgspec.Struct, frozen=True):
     max_prompt_tokens: int = 60_000
     compacted_tokens: int = 10_000
     model_mix: ModelMix | None = None
+    service_class: ServiceClass = "interactive"
 
 
 def _buffer_samples(sample_block: Callable[[], NDArray[Any]]) -> Callable[[], Any]:
@@ -109,7 +111,10 @@ class ProgramSampler:
         calls = self._sample_calls(call_count or self._sample_call_count())
         if (model_mix := self._distribution.model_mix) is not None:
             model_mix.assign_models(calls, self._sample_uniform)
-        return WorkloadProgram(program_id, tenant, arrival_s, prefix, calls)
+        service_class = self._distribution.service_class
+        return WorkloadProgram(
+            program_id, tenant, arrival_s, prefix, calls, service_class=service_class
+        )
 
     def _sample_calls(self, call_count: int) -> list[WorkloadCall]:
         new_tokens, output_tokens = self._sample_first_tokens(), self._sample_output_tokens()

@@ -48,6 +48,7 @@ class CallRecorder:
                 leading_segments=call.prompt[: LEADING_SEGMENT_COUNT * SEGMENT_BYTES],
                 model=result.model,
                 cached_tokens=result.cached_tokens,
+                is_batch=program.is_batch,
             )
         )
 
