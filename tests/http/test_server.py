@@ -289,3 +289,21 @@ def test_unread_responses_and_streams_share_a_memory_limit(start_server):
     assert not server.held_exchanges
     assert server.request(build_request(b"/large", method=b"GET")).endswith(bytes(32 << 20))
     assert server.server.unsent_bytes == 0
+
+
+def test_queued_connections_are_accepted_in_a_few_iterations_of_the_loop(server):
+    async def connect_while_busy():
+        clients = [server.connect() for _ in range(100)]
+        for _ in range(10):
+            await asyncio.sleep(0)
+        transports = [connection._transport for connection in server.server.connections]
+        sockets = [transport.get_extra_info("socket") for transport in transports]
+        return clients, [
+            item.getsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY) for item in sockets
+        ]
+
+    clients, no_delay_values = server.loop.run(connect_while_busy())
+    assert no_delay_values == [1] * len(clients)
+    for client in clients:
+        client.sendall(build_request(b"/echo", b"<body>"))
+        assert read_until_closed(client).endswith(b"<body>")

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from functools import cache
 from itertools import chain
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 RETRANSMIT_INTERVAL_S = 0.2
 
@@ -19,7 +20,10 @@ class Listener:
 
     @property
     def sockets(self):
-        return [SimpleNamespace(getsockname=lambda: ("127.0.0.1", self.port))]
+        duplicate = Mock(accept=Mock(side_effect=BlockingIOError))
+        return [
+            SimpleNamespace(getsockname=lambda: ("127.0.0.1", self.port), dup=lambda: duplicate)
+        ]
 
     def close(self):
         self.is_open = False

@@ -12,14 +12,12 @@ import msgspec
 
 from plas.gateway.http.connection import HttpConnection
 from plas.gateway.http.exchange import Exchange, send_error
+from plas.gateway.http.listener import Listener
 from plas.gateway.http.request_parser import MAX_HEAD_BYTES
 from plas.gateway.http.router import ErrorSender
 from plas.gateway.http.stalls import StallDetector
-from plas.protocol.rpc import split_address
 from plas.runtime.config import ConfigError
 
-BACKLOG = 4096
-TLS_HANDSHAKE_TIMEOUT_S = 10.0
 CLIENT_CLOSED_STATUS = 499
 """As in nginx, the logged status of a request whose client left before the response ended."""
 
@@ -79,7 +77,7 @@ class HttpServer:
         """Counts seconds in which this process ran, so that its own pause times out no client."""
         self._blocked_connections: dict[HttpConnection, int] = {}
         """The unsent bytes of each connection whose client does not read, oldest first."""
-        self._listeners: list[asyncio.Server] = []
+        self._listeners: list[Listener] = []
         self._timer: asyncio.TimerHandle | None = None
 
     @property
@@ -132,21 +130,15 @@ class HttpServer:
         self, address: str, tls: ssl.SSLContext | None = None, reuse_port: bool = False
     ) -> int:
         """Listen on one more `HOST:PORT` and return the port. Raises `ConfigError`."""
+        listener = Listener(lambda: HttpConnection(self), tls)
         try:
-            listener = await asyncio.get_running_loop().create_server(
-                lambda: HttpConnection(self),
-                *split_address(address),
-                ssl=tls,
-                ssl_handshake_timeout=TLS_HANDSHAKE_TIMEOUT_S if tls else None,
-                reuse_port=reuse_port,
-                backlog=BACKLOG,
-            )
+            port = await listener.bind(address, reuse_port)
         except (OSError, ValueError) as error:
             raise ConfigError(f"cannot listen on {address}: {error}") from error
         self._listeners.append(listener)
         if self._timer is None:
             self._check_timeouts()
-        return int(listener.sockets[0].getsockname()[1])
+        return port
 
     def stop_accepting(self) -> None:
         """Close the listeners, and each connection once it has no unanswered request."""
