@@ -9,6 +9,8 @@ import time
 from collections.abc import Callable, Coroutine
 from typing import Any
 
+import stringzilla
+
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange, HttpError, build_body_size_error
 from plas.gateway.http.router import Handler
@@ -23,6 +25,7 @@ MAX_UNPACED_VALUE_COUNT = MAX_UNPACED_BYTES // BYTES_PER_VALUE
 MIN_VALUE_LIMIT = 1 << 20
 """A lower `limits.context_tokens` does not lower the limit on values, so truncation still works."""
 
+_DELIMITER_TABLE = bytes(byte in b",[{" for byte in range(256))
 # Any letter of the key can be a Unicode escape.
 _find_arguments = re.compile(rb'"[arguments\\0-9A-Fbcdf]{9,54}+"\s*+:\s*+"([^"]*)').findall
 
@@ -128,7 +131,7 @@ def _count_values(gateway: Gateway, body: bytes) -> int:
 
 
 def _count_delimiters(data: bytes) -> int:
-    return sum(map(data.count, (b",", b"[", b"{")))
+    return int(stringzilla.bytesum(stringzilla.translate(data, _DELIMITER_TABLE)))
 
 
 def _remove_text(body: bytes) -> bytes:

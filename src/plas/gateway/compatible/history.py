@@ -9,6 +9,7 @@ import re
 from collections.abc import Sequence
 
 import msgspec
+import stringzilla
 
 from plas.gateway.errors import build_request_error, decode_json
 from plas.gateway.hashing import EncodedMessage
@@ -43,7 +44,7 @@ def cut_history(
     separator = detect_separator(body)
     colon = b":" + separator[1:]
     array_opening = b'"%b"%b[' % (search.array_name, colon)
-    array_index = body.find(array_opening)
+    array_index = stringzilla.find(body, array_opening)
     if array_index < 0:
         return None
     start = array_index + len(array_opening)
@@ -51,11 +52,11 @@ def cut_history(
     for name, value in search.output_fields:
         field, index = b'"%b"%b"%b"' % (name, colon, value), len(body)
         for _ in range(max(search.output_count, min_output_count)):
-            if (index := body.rfind(field, output_index, index)) < 0:
+            if (index := stringzilla.rfind(body, field, output_index, index)) < 0:
                 break
         else:
             output_index = index
-    end = body.rfind(b'}%b{"' % separator, start, output_index + 1) + 1
+    end = stringzilla.rfind(body, b'}%b{"' % separator, start, output_index + 1) + 1
     if not end:
         return None
     return memoryview(body)[start:end], body[:start] + PLACEHOLDER + body[end:]

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 import msgspec
+import stringzilla
 
 from plas.gateway.compatible.responses_items import ITEM_FORMAT
 from plas.gateway.compatible.responses_tools import ResponsesTool
@@ -20,10 +21,10 @@ def find_input_tools(items: Sequence[EncodedMessage]) -> list[ResponsesTool]:
     tools: list[ResponsesTool] = []
     for index, item in enumerate(items):
         if isinstance(item, memoryview):
-            if _contains_item_type(bytes(item.obj)):  # This searches the body without a copy.
+            if _contains_item_type(item):
                 history = decode_json(_items_decoder, b"[%b]" % bytes(item), "`input`")
                 tools += find_input_tools(history)
-        elif _contains_item_type(bytes(item)):
+        elif _contains_item_type(item):
             decoded_item = decode_json(ITEM_FORMAT.decoder, item, "input", index)
             if decoded_item.type in _ITEM_TYPES:
                 tools += decoded_item.tools or ()
@@ -48,5 +49,5 @@ def _collect_names(entries: list[ResponsesTool]) -> set[tuple[str | None, str | 
     }
 
 
-def _contains_item_type(data: bytes) -> bool:
-    return any(encoded_type in data for encoded_type in _ENCODED_TYPES)
+def _contains_item_type(data: EncodedMessage) -> bool:
+    return any(stringzilla.contains(memoryview(data), name) for name in _ENCODED_TYPES)
