@@ -85,6 +85,9 @@ class Agent:
         self._generated_share = rng.choice([0.0, 0.0, 0.5, 1.0])
         self._messages = []
         self._previous_response_id = None
+        self._session_rng = self._simulation.create_rng(name, "sessions")
+        if self.history.kind in ("native", "explicit") and self._session_rng.random() < 0.6:
+            self._client.draw_headers = self._draw_session_header
 
     async def run(self, latest_start_s):
         rng, history = self._rng, self.history
@@ -118,6 +121,11 @@ class Agent:
         for program_id in dict.fromkeys(call.program_id for call in self.history.calls):
             await self._end_program(program_id, is_deletion)
         await self.resubmit_all_calls()
+
+    def _draw_session_header(self):
+        """Each attempt of an explicit program's request names any session, or none."""
+        session = self._session_rng.choice([None, "s0", "s0", "s0", "s1", "agent0"])
+        return {"x-session-id": session} if session else {}
 
     def _draw_idle_s(self):
         """Often return just as the program becomes dormant, or as retention deletes it."""

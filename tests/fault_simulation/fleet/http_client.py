@@ -60,6 +60,8 @@ def join_chat_stream(content):
 class HttpClient:
     def __init__(self, deployment, tenant, rng):
         self._deployment, self._tenant, self._rng = deployment, tenant, rng
+        self.draw_headers = dict
+        """Returns further headers for one attempt of a request."""
 
     async def fetch(self, request, on_unknown_outcome=lambda: None):
         """Repeat `request` until its outcome is known."""
@@ -83,6 +85,7 @@ class HttpClient:
         sent_at, port = simulation.now, self._rng.choice(self._deployment.list_gateway_ports())
         body = b"" if request.body is None else json.dumps(request.body).encode()
         headers = {"host": "localhost", "x-tenant-id": self._tenant, **request.headers}
+        headers |= self.draw_headers()
         headers["content-length"] = str(len(body))
         head = h11.Request(method=request.method, target=request.path, headers=[*headers.items()])
         reader, writer = await asyncio.open_connection("localhost", port)

@@ -1,0 +1,171 @@
+"""Explicit programs that begin in a session, in whole fleets on virtual time."""
+
+import asyncio
+import json
+import random
+
+import pytest
+
+from plas.protocol.routing import locate_program
+from tests.fault_simulation.fleet import checks
+from tests.fault_simulation.fleet.history import Request
+from tests.fault_simulation.fleet.http_client import HttpClient
+from tests.fault_simulation.test_stale_stores import start_fleet
+
+__all__ = ["start_fleet"]
+
+APIS = ("native", "chat", "responses")
+
+
+def list_names(prefix, cell):
+    """Return IDs whose slots belong to `cell` of 2."""
+    names = (f"{prefix}{index}" for index in range(100))
+    return [name for name in names if locate_program("t", name, 2, 1)[0] == cell]
+
+
+SESSION, OTHER_SESSION = list_names("s", 1)[0], list_names("s", 0)[0]
+PROGRAM_ID = list_names("p", 0)[0]
+PROGRAM_PATH = f"/v1/programs/{PROGRAM_ID}"
+
+
+def build_call(api, call_id="c0", session=None, program_id=PROGRAM_ID, text="task", **fields):
+    headers = {"x-session-id": session} if session else {}
+    body = {"messages": [{"role": "user", "content": text}], "simulation": {"output_tokens": 8}}
+    body |= fields
+    if api == "native":
+        return Request("PUT", f"/v1/programs/{program_id}/calls/{call_id}?wait_s=60", headers, body)
+    headers |= {"x-call-id": call_id} | ({"x-program-id": program_id} if program_id else {})
+    if api == "chat":
+        return Request("POST", "/v1/chat/completions", headers, body)
+    return Request("POST", "/v1/responses", headers, body | {"input": body.pop("messages")})
+
+
+def send_request(fleet, request):
+    return fleet.run_command(HttpClient(fleet, "t", random.Random(0)).fetch(request))
+
+
+def run_call(fleet, *arguments, **options):
+    response = send_request(fleet, build_call(*arguments, **options))
+    assert response.status == 200, response
+    return response
+
+
+def read_program(fleet, session=None, path=PROGRAM_PATH):
+    return send_request(fleet, Request("GET", path, {"x-session-id": session} if session else {}))
+
+
+def read_ledger(fleet):
+    fleet.simulation.run_for(5)
+    paths = fleet.ledger_directory.iterdir()
+    return [json.loads(line) for path in paths for line in path.read_bytes().splitlines()]
+
+
+def count_cached_tokens(response):
+    usage = response.body["usage"]
+    details = usage.get("prompt_tokens_details") or usage.get("input_tokens_details") or usage
+    return details["cached_tokens"]
+
+
+@pytest.mark.parametrize("api", APIS)
+def test_turns_of_a_session_share_one_engine_and_its_cache(start_fleet, api):
+    fleet = start_fleet(2)
+    fleet.start_resize(2, 2, 12)
+    fleet.simulation.run_for(60)
+    messages = [{"role": "user", "content": "history " * 500}]
+    for index in range(8):
+        response = run_call(fleet, api, "c0", SESSION, f"turn{index}", messages=list(messages))
+        assert (count_cached_tokens(response) >= 990) == (index > 0)
+        assert (
+            response.headers.get("x-program-id") or response.body["program_id"]
+        ) == f"turn{index}"
+        finish = send_request(fleet, Request("POST", f"/v1/programs/turn{index}/finish"))
+        assert (finish.body["program_id"], finish.body["call_count"]) == (f"turn{index}", 1)
+        messages.append({"role": "user", "content": f"request {index}"})
+    ledger = read_ledger(fleet)
+    assert {entry["program_id"] for entry in ledger} == {f"turn{index}" for index in range(8)}
+    assert len({entry["engine"] for entry in ledger}) == 1
+
+
+@pytest.mark.parametrize("api", APIS)
+@pytest.mark.parametrize("first_session", [SESSION, None])
+def test_program_is_found_with_any_session_after_a_restart_and_resizes(
+    start_fleet, api, first_session
+):
+    fleet = start_fleet(2)
+    expected_body, call_count = run_call(fleet, api, "c0", first_session).body, 1
+    for cell_count in (2, 3, 1):
+        fleet.resize(cell_count)
+        fleet.stop()
+        fleet.start()
+        for session in (OTHER_SESSION, None, SESSION, PROGRAM_ID):
+            assert run_call(fleet, api, "c0", session).body == expected_body
+            assert send_request(fleet, build_call(api, "c0", session, text="other")).status == 422
+            run_call(
+                fleet, "native", f"c{call_count}", session, parent="c0" if api != "chat" else None
+            )
+            call_count += 1
+            assert read_program(fleet, session).body["call_count"] == call_count
+    assert send_request(fleet, Request("DELETE", PROGRAM_PATH)).status == 200
+    for session in (OTHER_SESSION, None, SESSION):
+        response = send_request(fleet, build_call(api, "c0", session))
+        assert response.status == 410
+        assert response.body["error"]["message"] == f"program {PROGRAM_ID!r} was deleted"
+    runs = checks.read_ledgers(fleet.ledger_directory)
+    assert [len(programs[PROGRAM_ID]) for programs in runs.values()] == [1] * call_count
+
+
+def test_concurrent_first_calls_with_different_sessions_run_once(start_fleet):
+    fleet = start_fleet(2)
+    program_ids, sessions = [f"p{index}" for index in range(20)], [SESSION, OTHER_SESSION, None]
+
+    async def submit_all():
+        client, rng = HttpClient(fleet, "t", random.Random(0)), random.Random(0)
+        requests = [
+            build_call("native", "c0", session, program_id)
+            for program_id in program_ids
+            for session in rng.sample(sessions, 3)
+        ]
+        return await asyncio.gather(*map(client.fetch, requests))
+
+    responses = fleet.run_command(submit_all())
+    results = {(item.body["program_id"], item.body["output"]["content"]) for item in responses}
+    assert len(results) == len(program_ids)
+    assert sum(entry["decode_tokens"] for entry in read_ledger(fleet)) == 8 * len(program_ids)
+
+
+def test_follow_up_with_its_session_needs_only_the_cell_of_the_session(start_fleet):
+    fleet = start_fleet(2)
+    run_call(fleet, "native", "c0", SESSION)
+    fleet.stop(0, ["store", "scheduler"])
+    run_call(fleet, "native", "c1", SESSION, parent="c0")
+    assert read_program(fleet, SESSION).body["call_count"] == 2
+
+
+def test_stored_response_is_continued_and_read_without_headers(start_fleet):
+    fleet = start_fleet(2)
+    response_id = run_call(fleet, "responses", "c0", SESSION).body["id"]
+    for call_id, fields in (("c1", {}), ("c2", {"instructions": "new"})):
+        response = run_call(
+            fleet, "responses", call_id, program_id=None, previous_response_id=response_id, **fields
+        )
+        assert response.headers["x-program-id"] == PROGRAM_ID
+    assert send_request(fleet, Request("GET", f"/v1/responses/{response_id}")).status == 200
+    assert read_program(fleet).body["call_count"] == 3
+
+
+def test_session_does_not_join_the_explicit_program_of_its_name_or_its_explicit_turns(start_fleet):
+    fleet = start_fleet(2)
+    run_call(fleet, "chat", "c0", SESSION)
+    for session in (PROGRAM_ID, SESSION):
+        responses = [run_call(fleet, "chat", f"c{n}", session, program_id=None) for n in range(2)]
+        [inferred_id] = {response.headers["x-program-id"] for response in responses}
+        assert inferred_id != PROGRAM_ID
+    assert read_program(fleet).body["call_count"] == 1
+
+
+def test_request_that_cannot_start_a_program_leaves_no_record(start_fleet):
+    fleet = start_fleet(2)
+    assert read_program(fleet, SESSION).status == 404
+    response = send_request(fleet, build_call("native", "c1", SESSION, parent="c0"))
+    assert response.error_code == "unknown_dependency"
+    assert fleet.list_stored_ids(0) == fleet.list_stored_ids(1) == set()
