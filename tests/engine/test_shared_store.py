@@ -84,10 +84,20 @@ def test_store_loses_the_share_of_an_engine_that_leaves():
     assert store.memory.capacity_tokens == 3 * 5_900_000
 
 
+def test_events_say_nothing_about_a_shared_store():
+    _, (driver, _) = create_drivers(HostTier(cache_tokens=25_000, is_shared=True))
+    log = KvEventLog(driver.engine)
+    for index in range(3):
+        prompt = pack_segment(index, 30_000)
+        run_call(driver, 10 * index, prompt)
+        log.record_completion(prompt, "session")
+    assert {event.medium for event in log.events} == {"GPU"}
+
+
 @settings(derandomize=True, deadline=None, max_examples=60)
 @given(st.lists(st.tuples(st.booleans(), st.lists(st.integers(1, 4), min_size=1, max_size=4))))
 def test_events_describe_only_blocks_that_the_caches_hold(calls):
-    store, drivers = create_drivers(HostTier(cache_tokens=40_000, is_shared=True))
+    drivers = [EngineDriver("fcfs", 50_000, host_tier=HostTier(60_000)) for _ in range(2)]
     logs = [KvEventLog(driver.engine) for driver in drivers]
     blocks = {}
     """By engine, medium and hash, the context and the end of each announced block."""
@@ -106,7 +116,8 @@ def test_events_describe_only_blocks_that_the_caches_hold(calls):
                         blocks[key] = context, end_tokens - offset * BLOCK_TOKENS
             log.events.clear()
         for (engine, medium, _), (stored_context, end_tokens) in blocks.items():
-            cache = store.memory if medium == "CPU" else drivers[engine].engine.scheduler.cache
+            scheduler = drivers[engine].engine.scheduler
+            cache = scheduler.loader.store.memory if medium == "CPU" else scheduler.cache
             assert cache.match_prefix(stored_context)[0] >= end_tokens
         for medium in ("GPU", "CPU"):
             ends = [end for key, (_, end) in blocks.items() if key[:2] == (index, medium)]

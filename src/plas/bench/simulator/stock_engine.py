@@ -38,7 +38,8 @@ class StockEngine(ServerEngine):
         self.spec.is_server = False  # A simulation has no prompt text for the shard to read.
         self._backend = create_stock_server(spec, rng, shared_store)
         # The adapter's model of LRU eviction is exact for a device cache, so that needs no events.
-        self._event_log = KvEventLog(self._backend) if spec.host_tier else None
+        has_host_events = spec.host_tier is not None and not spec.host_tier.is_shared
+        self._event_log = KvEventLog(self._backend) if has_host_events else None
         self._loading: dict[int, Dispatch] = {}
         self._sent: dict[int, Dispatch] = {}
         self._next_chunk_at = self._now = 0.0

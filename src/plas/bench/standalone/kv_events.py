@@ -37,22 +37,17 @@ def _iterate_blocks(context: bytes, start_tokens: int, end_tokens: int) -> Itera
             return
 
 
-@functools.lru_cache(maxsize=1)  # Each engine of a shared store asks for the same blocks.
-def _hash_blocks(context: bytes, start_tokens: int, end_tokens: int) -> frozenset[int]:
-    return frozenset().union(*_iterate_blocks(context, start_tokens, end_tokens))
-
-
 class KvEventLog:
-    """Like vLLM's offloading, an engine reports the blocks in host memory that it has written."""
+    """Like vLLM, an engine reports the blocks in its own host memory, but not those in a store."""
 
     def __init__(self, engine: SimulatedEngine) -> None:
         self.events: list[KvEvent] = []
         """The owner empties this list."""
         self._stored_hashes: dict[str, set[int]] = {DEVICE_MEDIUM: set()}
         engine.scheduler.cache.on_evict = functools.partial(self._record_eviction, DEVICE_MEDIUM)
-        if (loader := engine.scheduler.loader) is not None:
+        if (loader := engine.scheduler.loader) is not None and not loader.store.tier.is_shared:
             self._stored_hashes[HOST_MEDIUM] = set()
-            loader.store.observe_evictions(functools.partial(self._record_eviction, HOST_MEDIUM))
+            loader.store.memory.on_evict = functools.partial(self._record_eviction, HOST_MEDIUM)
 
     def record_prefill(self, prompt: bytes, session_id: str | None) -> None:
         self._record_store(DEVICE_MEDIUM, prompt, session_id)
@@ -87,7 +82,8 @@ class KvEventLog:
         self, medium: str, context: bytes, start_tokens: int, end_tokens: int
     ) -> None:
         stored_hashes = self._stored_hashes[medium]
-        if hashes := stored_hashes & _hash_blocks(context, start_tokens, end_tokens):
+        evicted_hashes = itertools.chain(*_iterate_blocks(context, start_tokens, end_tokens))
+        if hashes := stored_hashes.intersection(evicted_hashes):
             stored_hashes -= hashes
             self.events.append(BlockRemoved([*hashes], medium))
 

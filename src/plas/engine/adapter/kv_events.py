@@ -12,6 +12,8 @@ from plas.engine.simulated.prefix_cache import Owner
 BlockHash = int | bytes
 HOST_MEDIUM = "CPU"
 DEVICE_MEDIA = ("GPU", None)
+MAX_OWNER_COUNT = 1 << 16
+"""Some connectors announce the blocks that they store, but never their removal."""
 
 
 class _Event(msgspec.Struct, tag=True, gc=False):
@@ -56,6 +58,8 @@ class NewestBlocks:
     def store_block(self, block_hash: BlockHash, owner: Owner) -> None:
         self.remove_blocks([block_hash, self.by_owner.get(owner, block_hash)])
         self.by_owner[owner], self._owners[block_hash] = block_hash, owner
+        if len(self._owners) > MAX_OWNER_COUNT:
+            self.remove_blocks([next(iter(self._owners))])
 
     def remove_blocks(self, block_hashes: list[BlockHash]) -> list[Owner]:
         """Return the programs whose newest block is among `block_hashes`."""

@@ -1,14 +1,9 @@
 """The KV caches below the device: host memory and flash, of one engine or shared by several."""
 
-from collections.abc import Callable
-
 from xxhash import xxh3_64_intdigest
 
 from plas.engine.simulated.prefix_cache import Node, Owner, PrefixCache
 from plas.protocol.cost_model import HostTier
-
-EvictionObserver = Callable[[bytes, int, int], None]
-"""See `PrefixCache.on_evict`."""
 
 
 class HostCache(PrefixCache):
@@ -48,7 +43,6 @@ class ContextStore:
         self.tier = tier
         self.memory = HostCache()
         self.flash = HostCache() if tier.flash_tokens else None
-        self._observers: list[EvictionObserver] = []
         self._engine_count = 0
 
     def add_engine(self) -> None:
@@ -59,11 +53,6 @@ class ContextStore:
         for cache in filter(None, (self.memory, self.flash)):
             cache.drop_contexts(self._engine_count)
         self._resize(self._engine_count - 1)
-
-    def observe_evictions(self, observer: EvictionObserver) -> None:
-        """Report each eviction from host memory to `observer`."""
-        self._observers.append(observer)
-        self.memory.on_evict = self._report_eviction
 
     def store_context(self, device_node: Node, owner: Owner, now: float) -> None:
         """Copy the computed part of the pinned path that ends at `device_node`."""
@@ -91,10 +80,6 @@ class ContextStore:
             if cache is not None:
                 cache.capacity_tokens = engine_count * token_count
                 cache.evict_excess()
-
-    def _report_eviction(self, context: bytes, start_tokens: int, end_tokens: int) -> None:
-        for observer in self._observers:
-            observer(context, start_tokens, end_tokens)
 
 
 def create_shared_store(tier: HostTier | None) -> ContextStore | None:
