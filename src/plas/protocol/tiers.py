@@ -25,8 +25,20 @@ class StoredContext(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """That engine is the one that runs the call."""
 
 
+class LoadProfile(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """How a server loads one kind of context. Each tuple has one value per age bin."""
+
+    hit_ratios: tuple[float, ...] = _ZEROS
+    """The share of a stored context that the server loads, of the part that its device lacks."""
+    token_s: tuple[float, ...] = _ZEROS
+    """By how much a loaded token delays the first output token."""
+
+
+NO_LOADS = LoadProfile()
+
+
 class TierEstimate(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """What a server's requests have shown of its tiers. Each tuple has one value per age bin."""
+    """What a server's requests have shown of its tiers."""
 
     has_local_tier: bool = False
     """The server loads the contexts that its device has evicted, faster than it recomputes them."""
@@ -34,18 +46,14 @@ class TierEstimate(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """The same holds for the contexts of other servers."""
     shared_sample_count: int = 0
     """The requests that have tested `is_shared`, rounded down to a power of two."""
-    local_hit_ratios: tuple[float, ...] = _ZEROS
-    shared_hit_ratios: tuple[float, ...] = _ZEROS
-    """The share of a stored context that the server loads, of the part that its device lacks."""
-    load_token_s: tuple[float, ...] = _ZEROS
-    """By how much a loaded token delays the first output token."""
+    local: LoadProfile = NO_LOADS
+    shared: LoadProfile = NO_LOADS
 
     def predict_load(self, token_count: int, age_s: float, *, is_local: bool) -> tuple[int, float]:
         """Return how many of `token_count` stored tokens the server loads, and in how long."""
-        index = find_age_bin(age_s)
-        ratios = self.local_hit_ratios if is_local else self.shared_hit_ratios
-        loaded_tokens = int(ratios[index] * token_count)
-        return loaded_tokens, loaded_tokens * self.load_token_s[index]
+        profile, index = self.local if is_local else self.shared, find_age_bin(age_s)
+        loaded_tokens = int(profile.hit_ratios[index] * token_count)
+        return loaded_tokens, loaded_tokens * profile.token_s[index]
 
 
 NO_STORED_CONTEXT = StoredContext()

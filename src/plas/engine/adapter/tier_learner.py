@@ -14,7 +14,15 @@ import msgspec
 
 from plas.engine.adapter.calibration import PREDICTION_ERROR
 from plas.protocol.cost_model import PS_PER_S, CostModel
-from plas.protocol.tiers import AGE_BIN_COUNT, NO_TIERS, StoredContext, TierEstimate, find_age_bin
+from plas.protocol.tiers import (
+    AGE_BIN_COUNT,
+    NO_LOADS,
+    NO_TIERS,
+    LoadProfile,
+    StoredContext,
+    TierEstimate,
+    find_age_bin,
+)
 
 MIN_LOOKUP_TOKENS = 512
 MIN_LOOKUP_SHARE = 0.1
@@ -70,38 +78,59 @@ def _find_median_load(loads: Iterable[_Load]) -> _Load:
     )
 
 
-class _HitRatios:
+def _differs(new: LoadProfile, old: LoadProfile) -> bool:
+    ratios = zip(new.hit_ratios, old.hit_ratios, strict=True)
+    times_s = zip(new.token_s, old.token_s, strict=True)
+    return not (
+        all(math.isclose(*pair, abs_tol=PUBLISHED_HIT_CHANGE) for pair in ratios)
+        and all(math.isclose(*pair, rel_tol=PUBLISHED_TIME_CHANGE) for pair in times_s)
+    )
+
+
+class _Samples:
     """The lookups of one kind of context: the server's own, or those of other servers."""
 
     def __init__(self) -> None:
-        self.has_tier = False
+        self.has_hits = False
+        self.profile = NO_LOADS
         self.latest: deque[tuple[int, float]] = deque(maxlen=SAMPLE_COUNT)
         """The age bin and the hit ratio of each."""
-        self._bins = [deque[float](maxlen=SAMPLE_COUNT) for _ in range(AGE_BIN_COUNT)]
+        self._hit_ratios = [deque[float](maxlen=SAMPLE_COUNT) for _ in range(AGE_BIN_COUNT)]
+        self._loads = [deque[_Load](maxlen=SAMPLE_COUNT) for _ in range(AGE_BIN_COUNT)]
+        self._median_loads: list[_Load | None] = [None] * AGE_BIN_COUNT
 
-    def add_sample(self, index: int, hit_ratio: float) -> None:
+    def has_fast_hits(self) -> bool:
+        load = next(filter(None, self._median_loads), None)
+        return self.has_hits and (load is None or load.token_s < load.recompute_token_s)
+
+    def add_load(self, index: int, load: _Load) -> None:
+        self._loads[index].append(load)
+        self._median_loads[index] = _find_median_load(self._loads[index])
+
+    def add_lookup(self, index: int, hit_ratio: float, prior_token_s: float) -> None:
         self.latest.append((index, hit_ratio))
         # Old contexts also miss in a tier that works, so the younger half decides.
         last_index = statistics.median_low(item[0] for item in self.latest)
         ratio = statistics.fmean(hit for item, hit in self.latest if item <= last_index)
-        self.has_tier = ratio > (LOST_HIT_RATIO if self.has_tier else FOUND_HIT_RATIO)
-        if self.has_tier:
-            self._bins[index].append(hit_ratio)
-        else:
-            for samples in self._bins:
-                samples.clear()
-
-    def compute_ratios(self) -> tuple[float, ...]:
-        return _fill_gaps([statistics.fmean(item) if item else None for item in self._bins], 0.0)
+        self.has_hits = ratio > (LOST_HIT_RATIO if self.has_hits else FOUND_HIT_RATIO)
+        if not self.has_hits:
+            self.profile = NO_LOADS
+            for ratios in self._hit_ratios:
+                ratios.clear()
+            return
+        self._hit_ratios[index].append(hit_ratio)
+        means = [sum(ratios) / len(ratios) if ratios else None for ratios in self._hit_ratios]
+        times_s = [load.token_s if load else None for load in self._median_loads]
+        profile = LoadProfile(_fill_gaps(means, 0.0), _fill_gaps(times_s, prior_token_s))
+        if _differs(profile, self.profile):
+            self.profile = profile
 
 
 class TierLearner:
     def __init__(self) -> None:
         self.estimate = NO_TIERS
         """It is replaced only after a change that matters to placement."""
-        self._local, self._shared = _HitRatios(), _HitRatios()
-        self._loads = [deque[_Load](maxlen=SAMPLE_COUNT) for _ in range(AGE_BIN_COUNT)]
-        self._median_loads: list[_Load | None] = [None] * AGE_BIN_COUNT
+        self._local, self._shared = _Samples(), _Samples()
         self._link_free_at = -math.inf
 
     def plan_lookup(
@@ -123,8 +152,8 @@ class TierLearner:
 
     def can_load(self, lookup: Lookup) -> bool:
         """Return False if the evidence shows that the server recomputes such a context."""
-        ratios = self._local if lookup.context.is_local else self._shared
-        return ratios.has_tier or len(ratios.latest) < SAMPLE_COUNT // 4
+        samples = self._local if lookup.context.is_local else self._shared
+        return samples.has_hits or len(samples.latest) < SAMPLE_COUNT // 4
 
     def record_lookup(
         self, lookup: Lookup, cached_tokens: int | None, prompt_tokens: int, model: CostModel
@@ -138,61 +167,36 @@ class TierLearner:
             position = lookup.start_tokens + loaded_tokens
             return model.compute_prefill_ps(position, prompt_tokens - position) / PS_PER_S
 
+        (excess_s, error_s), token_count = lookup.delay, lookup.token_count
         expected_s, miss_s = predict_prefill_s(lookup.loaded_tokens), predict_prefill_s(0)
-        recompute_s = miss_s - predict_prefill_s(lookup.token_count)
-        excess_s, error_s = lookup.delay
+        recompute_s = miss_s - predict_prefill_s(token_count)
         if cached_tokens is not None:
-            loaded_tokens = min(max(cached_tokens - lookup.start_tokens, 0), lookup.token_count)
+            loaded_tokens = min(max(cached_tokens - lookup.start_tokens, 0), token_count)
         elif 4 * error_s < recompute_s:
             is_hit = expected_s + excess_s < miss_s - recompute_s / 2
-            loaded_tokens = lookup.token_count if is_hit else 0
+            loaded_tokens = token_count if is_hit else 0
         else:
             return recompute_s if self.can_load(lookup) else 0.0
-        context, recompute_token_s = lookup.context, recompute_s / lookup.token_count
-        ratios = self._local if context.is_local else self._shared
-        prefill_s, index = predict_prefill_s(loaded_tokens), find_age_bin(context.age_s)
-        ratios.add_sample(index, loaded_tokens / lookup.token_count)
+        samples = self._local if lookup.context.is_local else self._shared
+        index, recompute_token_s = find_age_bin(lookup.context.age_s), recompute_s / token_count
+        prefill_s = predict_prefill_s(loaded_tokens)
         error_s += PREDICTION_ERROR * prefill_s
         if lookup.has_idle_link and 2 * error_s < loaded_tokens * recompute_token_s:
             token_s = max(expected_s + excess_s - prefill_s, 0.0) / loaded_tokens
-            self._loads[index].append(_Load(token_s, recompute_token_s, loaded_tokens / error_s))
-            self._median_loads[index] = _find_median_load(self._loads[index])
-        estimate = self._build_estimate(PRIOR_LOAD_RATIO * recompute_token_s)
-        if _differs(estimate, self.estimate):
-            self.estimate = estimate
-        return abs(prefill_s - expected_s) + loaded_tokens * estimate.load_token_s[index]
+            samples.add_load(index, _Load(token_s, recompute_token_s, loaded_tokens / error_s))
+        samples.add_lookup(index, loaded_tokens / token_count, PRIOR_LOAD_RATIO * recompute_token_s)
+        self._update_estimate()
+        return abs(prefill_s - expected_s) + loaded_tokens * samples.profile.token_s[index]
 
-    def _build_estimate(self, prior_token_s: float) -> TierEstimate:
+    def _update_estimate(self) -> None:
         shared = self._shared
-        local = self._local if self._local.has_tier else shared  # A store holds its own too.
-        youngest_load = next(filter(None, self._median_loads), None)
-        is_fast = youngest_load is None or youngest_load.token_s < youngest_load.recompute_token_s
-        load_token_s = NO_TIERS.load_token_s
-        if local.has_tier:
-            medians = [load.token_s if load else None for load in self._median_loads]
-            load_token_s = _fill_gaps(medians, prior_token_s)
-        return TierEstimate(
-            has_local_tier=local.has_tier and is_fast,
-            is_shared=shared.has_tier and is_fast,
+        local = self._local if self._local.has_hits else shared  # A store holds its own too.
+        estimate = TierEstimate(
+            has_local_tier=local.has_fast_hits(),
+            is_shared=shared.has_fast_hits(),
             shared_sample_count=1 << len(shared.latest).bit_length() >> 1,
-            local_hit_ratios=local.compute_ratios(),
-            shared_hit_ratios=shared.compute_ratios(),
-            load_token_s=load_token_s,
+            local=local.profile,
+            shared=shared.profile,
         )
-
-
-def _differs(new: TierEstimate, old: TierEstimate) -> bool:
-    new_ratios = new.local_hit_ratios + new.shared_hit_ratios
-    old_ratios = old.local_hit_ratios + old.shared_hit_ratios
-    return (
-        (new.has_local_tier, new.is_shared, new.shared_sample_count)
-        != (old.has_local_tier, old.is_shared, old.shared_sample_count)
-        or any(
-            abs(first - second) > PUBLISHED_HIT_CHANGE
-            for first, second in zip(new_ratios, old_ratios, strict=True)
-        )
-        or not all(
-            math.isclose(first, second, rel_tol=PUBLISHED_TIME_CHANGE)
-            for first, second in zip(new.load_token_s, old.load_token_s, strict=True)
-        )
-    )
+        if estimate != self.estimate:
+            self.estimate = estimate
