@@ -1,7 +1,7 @@
 """Fits a server's cost model to the times at which its tokens arrive.
 
 A sample is an interval with a known number of steps, its duration, and the work of all requests in
-it. A ridge regression then gives a factor for each of four terms of the initial cost model.
+it. A ridge regression then gives a factor for each of five terms of the initial cost model.
 """
 
 import math
@@ -18,8 +18,8 @@ WARMUP_SAMPLE_COUNT = 8
 """The first samples are shorter and each causes a fit. Later, a fit follows this many."""
 SAMPLE_INTERVAL_S = 2.0
 PREFILLING_INTERVAL_RATIO = 8
-"""A prefill counts when it ends, so a sample that ends during one must be this much longer."""
-RIDGE_WEIGHT = 0.02
+"""The progress of a prefill is unknown, so a sample that ends during one is this much longer."""
+RIDGE_WEIGHT = 0.01
 MIN_FACTOR_SHARE = 0.25
 """No term falls below this share of its prior, because noise can make a small term negative."""
 CHANGE_RATIO = 4.0
@@ -37,8 +37,9 @@ MAX_ERROR = 4096.0
 PREDICTION_ERROR = 0.05
 """The relative error of a predicted duration."""
 
-Terms = tuple[float, float, float, float]
-"""Seconds of step overhead, prefill, decoded sequences and their contexts, at the initial speed."""
+Terms = tuple[float, float, float, float, float]
+"""The seconds of each term of `CostModel`, in its order, at the initial speed."""
+TERM_COUNT = 5
 
 
 class Mark(msgspec.Struct, gc=False):
@@ -46,9 +47,14 @@ class Mark(msgspec.Struct, gc=False):
 
     time: float
     output_tokens: int
-    prefill_ps: int
+    prefill_tokens: float
+    attention_pairs: float
     sequence_s: float
     context_token_s: float
+
+
+def _count_attention_pairs(cached_tokens: int, new_tokens: int) -> float:
+    return new_tokens * (cached_tokens + new_tokens / 2)
 
 
 class Calibration:
@@ -66,9 +72,9 @@ class Calibration:
         self.next_sample_at = 0.0
         self._initial_model, self._initial_speed = spec.cost_model, spec.speed
         self._time_scale = time_scale
-        self._prefill_ps = 0
+        self._prefill_tokens = self._attention_pairs = 0.0
         self._samples: deque[tuple[float, ...]] = deque(maxlen=MAX_SAMPLE_COUNT)
-        self._factors = [1.0] * 4
+        self._factors = [1.0] * TERM_COUNT
         self._error = math.inf
         self._unfitted_count = self._outlier_count = 0
         self._next_prefill_sample_at = self._updated_at = 0.0
@@ -78,10 +84,13 @@ class Calibration:
         return self.timing_model.compute_prefill_ps(cached_tokens, new_tokens) / PS_PER_S
 
     def build_mark(self, output_tokens: int, now: float) -> Mark:
-        return Mark(now, output_tokens, self._prefill_ps, self.sequence_s, self.context_token_s)
+        prefill = self._prefill_tokens, self._attention_pairs
+        return Mark(now, output_tokens, *prefill, self.sequence_s, self.context_token_s)
 
-    def record_prefill(self, cached_tokens: int, new_tokens: int) -> None:
-        self._prefill_ps += self._initial_model.compute_prefill_ps(cached_tokens, new_tokens)
+    def record_prefill(self, cached_tokens: int, new_tokens: int, share: float) -> None:
+        """Count that `share` of a prefill as done."""
+        self._prefill_tokens += share * new_tokens
+        self._attention_pairs += share * _count_attention_pairs(cached_tokens, new_tokens)
 
     def sample_prefill(
         self,
@@ -105,18 +114,22 @@ class Calibration:
         step_count = new_tokens // MAX_STEP_TOKENS + output_tokens + (0.5 if batch_size else 0)
         terms = self._compute_terms(
             step_count,
-            self._initial_model.compute_prefill_ps(cached_tokens, new_tokens),
+            new_tokens,
+            _count_attention_pairs(cached_tokens, new_tokens),
             step_count * batch_size + output_tokens - 1,
             step_count * batch_tokens + (output_tokens - 1) * (cached_tokens + new_tokens),
         )
         self._add_sample(terms, duration_s, now)
 
-    def sample_decode(
-        self, start: Mark, output_tokens: int, now: float, *, is_prefilling: bool
-    ) -> Mark:
-        """Add the interval from `start` if it is long enough, and return the next start."""
-        interval_ratio = PREFILLING_INTERVAL_RATIO if is_prefilling else 1
-        if now - start.time < interval_ratio * self._get_interval_s():
+    def sample_decode(self, start: Mark, output_tokens: int, now: float, prefill_s: float) -> Mark:
+        """Add the interval from `start` if it is long enough, and return the next start.
+
+        `prefill_s` is the predicted time of a prefill that is partly done, or 0.
+        """
+        interval_s = self._get_interval_s()
+        if prefill_s:
+            interval_s = PREFILLING_INTERVAL_RATIO * max(interval_s, prefill_s)
+        if now - start.time < interval_s:
             return start
         return self.sample_interval(start, output_tokens, now)
 
@@ -132,7 +145,7 @@ class Calibration:
     def predict_interval_s(self, start: Mark, step_count: float, now: float) -> tuple[float, float]:
         """Return the time that the work since `start` should have taken, and that of prefills."""
         terms = self._compute_interval_terms(start, step_count, now)
-        return self._predict_s(terms), terms[1] * self._factors[1]
+        return self._predict_s(terms), terms[1] * self._factors[1] + terms[2] * self._factors[2]
 
     def record_idleness(self, now: float) -> None:
         if now - self._updated_at >= IDLE_INTERVAL_S * self._time_scale:
@@ -146,7 +159,7 @@ class Calibration:
         duration_s = SAMPLE_INTERVAL_S * self._time_scale
         step_count = duration_s / step_s
         self._samples.clear()
-        self._add_sample(self._compute_terms(step_count, 0, step_count, 0), duration_s, now)
+        self._add_sample(self._compute_terms(step_count, 0, 0, step_count, 0), duration_s, now)
 
     def get_confidence(self) -> float:
         """Return `EngineSpec.confidence`."""
@@ -163,18 +176,25 @@ class Calibration:
         steps_per_s = step_count / (now - start.time) if now > start.time else 0.0
         return self._compute_terms(
             step_count,
-            self._prefill_ps - start.prefill_ps,
+            self._prefill_tokens - start.prefill_tokens,
+            self._attention_pairs - start.attention_pairs,
             steps_per_s * (self.sequence_s - start.sequence_s),
             steps_per_s * (self.context_token_s - start.context_token_s),
         )
 
     def _compute_terms(
-        self, step_count: float, prefill_ps: int, decode_tokens: float, context_tokens: float
+        self,
+        step_count: float,
+        prefill_tokens: float,
+        attention_pairs: float,
+        decode_tokens: float,
+        context_tokens: float,
     ) -> Terms:
         model, ps_per_s = self._initial_model, PS_PER_S * self._initial_speed
         return (
             step_count * model.step_overhead_s / self._initial_speed,
-            prefill_ps / ps_per_s,
+            prefill_tokens * model.prefill_token_ps / ps_per_s,
+            attention_pairs * model.prefill_attention_ps / ps_per_s,
             decode_tokens * model.decode_sequence_ps / ps_per_s,
             context_tokens * model.decode_context_ps / ps_per_s,
         )
@@ -201,15 +221,16 @@ class Calibration:
     def _fit_samples(self) -> None:
         samples = np.array(self._samples)
         # Long samples count by their relative error, and short ones by their absolute error.
-        samples /= np.maximum(samples[:, 4:], SAMPLE_INTERVAL_S * self._time_scale)
-        terms, durations = samples[:, :4], samples[:, 4]
+        samples /= np.maximum(samples[:, -1:], SAMPLE_INTERVAL_S * self._time_scale)
+        terms, durations = samples[:, :-1], samples[:, -1]
         totals = terms.sum(axis=0)
         ratio = durations.sum() / totals.sum()
         # A slow step is no evidence of slow work, and assuming that would reject programs.
         prior = min(ratio, 1.0)
         ridge = RIDGE_WEIGHT / ratio**2
+        residuals = durations - prior * terms.sum(axis=1)
         factors = prior + np.linalg.solve(
-            terms.T @ terms + ridge * np.eye(4), terms.T @ (durations - prior * terms.sum(axis=1))
+            terms.T @ terms + ridge * np.eye(TERM_COUNT), terms.T @ residuals
         )
         factors = np.maximum(factors, MIN_FACTOR_SHARE * prior)
         if np.abs(factors / self._factors - 1).max() < PUBLISHED_CHANGE:
@@ -224,12 +245,12 @@ class Calibration:
         self.timing_model = self._scale_initial_model(1 / self._initial_speed)
 
     def _scale_initial_model(self, scale: float) -> CostModel:
-        overhead, prefill, sequence, context = (scale * factor for factor in self._factors)
+        overhead, prefill, attention, sequence, context = (scale * item for item in self._factors)
         model = self._initial_model
         return CostModel(
             step_overhead_s=overhead * model.step_overhead_s,
             prefill_token_ps=max(1, round(prefill * model.prefill_token_ps)),
-            prefill_attention_ps=round(prefill * model.prefill_attention_ps),
+            prefill_attention_ps=round(attention * model.prefill_attention_ps),
             decode_sequence_ps=max(1, round(sequence * model.decode_sequence_ps)),
             decode_context_ps=round(context * model.decode_context_ps),
         )

@@ -55,8 +55,10 @@ class OpenRequest(msgspec.Struct, eq=False):
     is_opaque: bool
     mark: Mark
     """The start of the next sample: the latest one's end, the first token or `sent_at`."""
+    prefill_started_at: float = math.inf
     first_token_at: float = math.inf
-    """The prediction for an opaque request."""
+    prefilled_share: float = 0.0
+    """The predictions for an opaque request."""
     first_step: float | None = None
     """The predicted count of the server's decode steps at the first token, or None before it."""
     confirmed_at: float = -math.inf
@@ -97,7 +99,7 @@ class OpenRequests:
         """The opaque part of `prefilling`, in the order of `first_token_at`."""
         self._last_sent: OpenRequest | None = None
         self._time_scale = time_scale
-        self._concurrent_at = -math.inf
+        self._concurrent_at = self._prefilled_at = -math.inf
         self._silence_started_at: float | None = None
         self._worked_at = -math.inf
         self._report_step_count = SGLANG_REPORT_STEP_COUNT if info.kind == "sglang" else 0
@@ -133,6 +135,7 @@ class OpenRequests:
         if is_opaque:
             earlier = (item for item in self._predicted if item.loaded_at <= request.loaded_at)
             started_at = max([request.loaded_at, *(item.first_token_at for item in earlier)])
+            request.prefill_started_at = started_at
             request.first_token_at = started_at + self.predict_prefill_s(request)
             insort(self._predicted, request, key=attrgetter("first_token_at"))
         self.by_attempt[dispatch.attempt_id] = self.prefilling[dispatch.attempt_id] = request
@@ -143,6 +146,7 @@ class OpenRequests:
 
     def record_tokens(self, request: OpenRequest, now: float) -> None:
         """Record a chunk with new tokens, or with the first ones that a parser withholds."""
+        follows_prefill = request.received_at <= self._prefilled_at
         self.received_at = self._silence_started_at = request.received_at = now
         if request.is_opaque:
             return
@@ -151,23 +155,24 @@ class OpenRequests:
             self._record_first_tokens(request, max(output_tokens, 1), now)
         elif now >= calibration.next_sample_at:
             self.update_predictions(now)
-            request.mark = calibration.sample_decode(
-                request.mark, output_tokens, now, is_prefilling=bool(self.prefilling)
-            )
+            oldest = None if follows_prefill else next(iter(self.prefilling.values()), None)
+            prefill_s = 0.0 if oldest is None else self.predict_prefill_s(oldest)
+            request.mark = calibration.sample_decode(request.mark, output_tokens, now, prefill_s)
 
     def record_completion(self, request: OpenRequest, now: float) -> None:
         """Learn from the usage, and take the only sample of an opaque request: its duration."""
-        output_tokens = request.attempt.output.completion.token_count
+        step_count = (request.prompt_tokens - request.cached_tokens) // MAX_STEP_TOKENS
+        step_count += request.attempt.output.completion.token_count
         if request.is_opaque:
             self.update_predictions(now)
             if request.first_step is None:
                 self._start_decoding(request)
-            self._measure_delay(request, output_tokens, now)
+            self._measure_delay(request, step_count, now)
             self.slots.increase(self.count_decoding(), now, is_observed=False)
         unexplained_s = self._record_lookup(request)
         is_explained = unexplained_s <= MAX_LOAD_SHARE * (now - request.sent_at)
         if request.is_opaque and is_explained and now >= self.calibration.next_sample_at:
-            self.calibration.sample_interval(request.mark, output_tokens, now)
+            self.calibration.sample_interval(request.mark, step_count, now)
 
     def record_step_time(self, step_s: float, now: float) -> None:
         """Record the duration of a step that can have included a chunk of a recent prompt."""
@@ -188,6 +193,9 @@ class OpenRequests:
         while self._predicted:
             request = self._predicted[0]
             if request.first_token_at > now:
+                if (elapsed_s := now - request.prefill_started_at) > 0:
+                    duration_s = request.first_token_at - request.prefill_started_at
+                    self._record_prefill(request, elapsed_s / duration_s)
                 break
             self._integrate_load(request.first_token_at)
             self._start_decoding(request)
@@ -366,17 +374,16 @@ class OpenRequests:
                 now=now,
             )
         self._start_decoding(request)
-        self._measure_delay(request, output_tokens, now)
+        self._measure_delay(request, output_tokens + new_tokens // MAX_STEP_TOKENS, now)
+        self._prefilled_at = now
         request.mark = calibration.build_mark(output_tokens, now)
         self.slots.increase(self.count_decoding(), now, is_observed=True)
 
-    def _measure_delay(self, request: OpenRequest, output_tokens: int, now: float) -> None:
+    def _measure_delay(self, request: OpenRequest, step_count: int, now: float) -> None:
         """Compare the time since a request with a lookup was sent with the work done since."""
         if request.lookup is None:
             return
-        predicted_s, prefill_s = self.calibration.predict_interval_s(
-            request.mark, output_tokens, now
-        )
+        predicted_s, prefill_s = self.calibration.predict_interval_s(request.mark, step_count, now)
         # Another prefill can have run during the load, or be partly done.
         other_s = prefill_s - self.predict_prefill_s(request)
         other_s = abs(other_s) + sum(map(self.predict_prefill_s, self.prefilling.values()))
@@ -395,13 +402,19 @@ class OpenRequests:
             request.lookup, reported_tokens, request.prompt_tokens, self.calibration.timing_model
         )
 
+    def _record_prefill(self, request: OpenRequest, share: float) -> None:
+        """A long prefill counts as it advances, because it spans other requests' samples."""
+        new_tokens = request.prompt_tokens - request.cached_tokens
+        new_share = share - request.prefilled_share
+        self.calibration.record_prefill(request.cached_tokens, new_tokens, new_share)
+        request.prefilled_share = share
+
     def _start_decoding(self, request: OpenRequest) -> None:
-        attempt_id, cached_tokens = request.attempt.dispatch.attempt_id, request.cached_tokens
-        del self.prefilling[attempt_id]
+        del self.prefilling[request.attempt.dispatch.attempt_id]
         if request.is_opaque:
             self._predicted.remove(request)
         self.total_prefill_s += self.predict_prefill_s(request)
         self._decoding_prompt_tokens += request.prompt_tokens
-        self.calibration.record_prefill(cached_tokens, request.prompt_tokens - cached_tokens)
+        self._record_prefill(request, 1.0)
         self.cache.record_prefill(request.node)
         request.first_step = self._step_count
