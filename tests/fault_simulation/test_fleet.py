@@ -48,7 +48,7 @@ def ignore_commits_in_flight(monkeypatch):
 
 
 def expire_during_resizes(monkeypatch):
-    monkeypatch.setattr(SlotGuard, "is_resizing", lambda _: False)
+    monkeypatch.setattr(SlotGuard, "is_moving", lambda _: False)
 
 
 def ignore_stored_call_ids(monkeypatch):
@@ -65,7 +65,7 @@ def find_every_key_absent(monkeypatch):
 def copy_only_the_first_cell(monkeypatch):
     choose_next_cell = backup.choose_next_cell
     monkeypatch.setattr(
-        backup, "choose_next_cell", lambda copies: choose_next_cell(copies) and None
+        backup, "choose_next_cell", lambda *arguments: choose_next_cell(*arguments) and None
     )
 
 

@@ -10,20 +10,27 @@ from contextlib import closing
 import httpx
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from plas.admin.backup.commands import back_up_store, restore_backup
 from plas.admin.backup.directory import create_atomically
+from plas.admin.backup.sets import CELL_FILE
 from plas.client import CallRequest, Client, Simulation
-from plas.deploy.data_directory import lock_cluster
+from plas.deploy.data_directory import CellBackup, lock_cluster, read_json
 from plas.deploy.local import LocalCluster
 from plas.protocol.calls import DeleteProgram
-from plas.protocol.slots import CellEntry, Resize, build_initial_map
+from plas.protocol.moves import ExportProgram, Move, PurgeProgram
+from plas.protocol.routing import build_program_key
+from plas.protocol.slots import CellEntry, Resize, build_initial_map, plan_assignment
 from plas.runtime.config import ConfigError
+from plas.scheduler.log.records import ImportPosition
 from plas.scheduler.log.redaction import LogRedactor
-from plas.store.interface import Batch
+from plas.store.interface import Batch, ProgramStatus
 from tests.engine.helpers import wait_until
 from tests.operations.helpers import run_plas
+from tests.scheduler.guarded_shard import fail_over_with_map
 from tests.scheduler.shard_harness import Harness
+from tests.scheduler.test_returning_programs import send_request
 from tests.store.upgrade.fixtures import unpack_fixture
 from tests.store.writer import EMPTY_RECORD
 
@@ -161,7 +168,8 @@ def test_redaction_keeps_the_prompt_of_a_program_that_is_evicted_in_its_commit(m
         harness.shard.programs.evict_idle(0, harness.now)
     harness.commit()
     harness.database.close()
-    batch, redactor = batches[0], LogRedactor({"cell": 0}, lambda _, key: key.endswith("deleted"))
+    batch, statuses = batches[0], {"t\x1fdeleted": ProgramStatus.DELETED}
+    redactor = LogRedactor({"cell": 0}, lambda _, key: statuses.get(key), list)
     assert (batch.prompts, len(batch.archived_prompts)) == (b"KEPTERASED", 2)
     assert redactor.redact_record(0, batch.number, batch.record, 10)[1] == [(4, 6)]
 
@@ -190,13 +198,29 @@ def test_backup_has_no_text_of_a_partly_trimmed_commit(tmp_path):
     assert find_texts(back_up_harness(harness, tmp_path), ["DELETED-TEXT"]) == []
 
 
-def test_backup_of_one_store_fails_during_a_resize(tmp_path):
-    harness, slot_map = Harness(), build_initial_map([CellEntry(1)])
-    slot_map.version, slot_map.resize = 1, Resize(1, slot_map.assignment, {1: CellEntry(1)})
+def test_backup_during_a_resize_has_the_programs_that_the_source_still_holds(tmp_path):
+    harness, initial_map = Harness(), build_initial_map([CellEntry(1)])
+    for harness.program_id in ("live", "exported", "purged"):
+        harness.submit("c0", content=f"TEXT-{harness.program_id}".encode())
+        harness.host.complete_next()
+    cells, target = {1: CellEntry(1)}, plan_assignment(initial_map.assignment, {(1, 0): 1.0})
+    slot_map = replace(initial_map, version=1, cells=initial_map.cells | cells, assignment=target)
+    slot_map.resize = Resize(1, initial_map.assignment, cells, target, 1.0)
     harness.database.exchange_slot_map(1, msgspec.msgpack.encode(slot_map), 1)
-    with pytest.raises(ConfigError, match="a resize of cell 0 is in progress"):
-        back_up_harness(harness, tmp_path)
-    assert not (tmp_path / "backup").exists()
+    fail_over_with_map(harness, slot_map)
+    for program_id in ("exported", "purged"):
+        move = Move(build_program_key("t", program_id), 1, 1, (0, 0), (1, 0))
+        send_request(harness, ExportProgram(-1, 0, move, 0, False))
+    send_request(harness, PurgeProgram(-1, 0, move, import_number=7))
+    fail_over_with_map(harness, slot_map)
+    harness.commit()
+
+    backup_dir = back_up_harness(harness, tmp_path)
+    texts = ["TEXT-live", "TEXT-exported", "TEXT-purged"]
+    assert find_texts(backup_dir, texts) == texts[:2]
+    backup = read_json(backup_dir / CELL_FILE, CellBackup)
+    assert backup.import_positions == [ImportPosition((1, 0), 1, 7)]
+    assert backup.commit_numbers == [harness.shard.commit_number]
 
 
 def test_restore_into_an_existing_directory_does_not_write_to_its_parent(tmp_path):

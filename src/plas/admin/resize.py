@@ -13,7 +13,7 @@ from typing import Protocol, TypeVar
 
 from msgspec.structs import replace
 
-from plas.gateway.moves import move_program
+from plas.gateway.moves import move_program, purge_source
 from plas.protocol.calls import AnyReply, GetStats, GetUsage, MergeUsage, ShardStats, ShardUsage
 from plas.protocol.engines import EngineSpec
 from plas.protocol.moves import (
@@ -21,7 +21,6 @@ from plas.protocol.moves import (
     Move,
     MoveOutcome,
     ProgramKeys,
-    PurgeProgram,
     PurgeStalePrograms,
 )
 from plas.protocol.slots import (
@@ -258,11 +257,8 @@ class Coordinator:
             for key in keys:
                 target = slot_map.locate_key(key)
                 move = Move(key, resize.resize_id, slot_map.version, source, target)
-                reply: AnyReply = await move_program(
-                    self._fleet.fetch, move, self._remaining_wait_s <= 0
-                )
-                if _is_done(reply):
-                    reply = await self._fleet.fetch(cell, PurgeProgram(0, shard, move))
+                outcome = await move_program(self._fleet.fetch, move, self._remaining_wait_s <= 0)
+                reply = await purge_source(self._fleet.fetch, move, outcome)
                 is_complete &= _is_done(reply)
                 self.moved_count += _is_done(reply)
             return is_complete

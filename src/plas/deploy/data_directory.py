@@ -9,8 +9,10 @@ from typing import Literal, TypeVar
 
 import msgspec
 
+from plas.protocol.slots import SlotMap
 from plas.runtime.config import ConfigError
 from plas.runtime.files import write_atomically
+from plas.scheduler.log.records import ImportPosition
 from plas.store.sqlite.server import DATABASE_FILE_NAME
 
 CONFIG_FILE = "cluster.toml"
@@ -92,6 +94,18 @@ class Identity(msgspec.Struct):
     retired_models: list[str] = []
     unmigrated_cells: dict[int, CellSize] = {}
     """The retired cells of release 0.3.0 or 0.4.0 whose stores still have a model's programs."""
+
+
+class CellBackup(msgspec.Struct):
+    """Describes the copy of a store. Reading that from a PostgreSQL backup would need a server."""
+
+    cell: int
+    slot_map: SlotMap | None
+    """None stands for the initial map."""
+    commit_numbers: list[int] = []
+    """By shard."""
+    import_positions: list[ImportPosition] = []
+    """During a resize, what the copies of other cells must have."""
 
 
 def write_json(path: Path, value: object, *, sync: bool = False) -> None:

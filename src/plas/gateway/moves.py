@@ -11,16 +11,16 @@ from plas.protocol.moves import (
     Move,
     MoveOutcome,
     ProgramPage,
+    PurgeProgram,
     ResizeRequest,
 )
 
+Fetch = Callable[[int, ResizeRequest], Awaitable[AnyReply]]
+"""Takes a cell and a request, and returns a shard's reply."""
 
-async def move_program(
-    fetch: Callable[[int, ResizeRequest], Awaitable[AnyReply]],
-    move: Move,
-    defers_calls: bool = False,
-) -> MoveOutcome:
-    """Copy the program page by page. `fetch(cell, request)` returns a shard's reply."""
+
+async def move_program(fetch: Fetch, move: Move, defers_calls: bool = False) -> MoveOutcome:
+    """Copy the program page by page."""
     (source_cell, source_shard), (target_cell, target_shard) = move.source, move.target
     outcome = MoveOutcome(0, "incomplete")
     while outcome.status in ("incomplete", "other_program", "aliased", "retried"):
@@ -35,8 +35,23 @@ async def move_program(
             move = replace(move, key=outcome.key, call_keys=(), alias=b"")
         export = ExportProgram(0, source_shard, move, outcome.offset, defers_calls)
         reply = await fetch(source_cell, export)
+        is_stored = isinstance(reply, ProgramPage) and reply.status != "absent"
         if isinstance(reply, ProgramPage):
             reply = await fetch(target_cell, ImportProgram(0, target_shard, move, reply))
         assert isinstance(reply, MoveOutcome)
         outcome = reply
+        if move.precedes_deletion and is_stored:
+            outcome = await purge_source(fetch, move, outcome)
+            if outcome.status == "done":  # The next page tells the target that no copy is left.
+                outcome = MoveOutcome(0, "incomplete")
     return outcome
+
+
+async def purge_source(fetch: Fetch, move: Move, outcome: MoveOutcome) -> MoveOutcome:
+    """Delete the source's copy if `outcome`, which is that of the move, is `done`."""
+    if outcome.status != "done":
+        return outcome
+    cell, shard = move.source
+    reply = await fetch(cell, PurgeProgram(0, shard, move, outcome.commit_number))
+    assert isinstance(reply, MoveOutcome)
+    return reply

@@ -8,9 +8,9 @@ from contextlib import suppress
 from functools import partial
 
 from plas.gateway.http.exchange import HttpError
-from plas.gateway.moves import move_program
+from plas.gateway.moves import move_program, purge_source
 from plas.gateway.owners import Owners
-from plas.protocol.moves import ListPrograms, Move, ProgramKeys, PurgeProgram
+from plas.protocol.moves import ListPrograms, Move, ProgramKeys
 from plas.protocol.slots import ShardAddress, SlotMap
 
 STALL_TIMEOUT_S = 20.0
@@ -41,9 +41,8 @@ async def _move_stored_programs(
         with suppress(HttpError):
             for key in keys:
                 move = Move(key, resize_id, slot_map.version, source, slot_map.locate_key(key))
-                is_current = owners.slot_map is slot_map
-                if is_current and (await move_program(fetch, move)).status == "done":
-                    await fetch(cell, PurgeProgram(0, shard, move))
+                if owners.slot_map is slot_map:
+                    await purge_source(fetch, move, await move_program(fetch, move))
 
     after_key: str | None = ""
     while after_key is not None and owners.slot_map is slot_map:

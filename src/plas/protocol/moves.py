@@ -30,6 +30,8 @@ class Move(msgspec.Struct, array_like=True, frozen=True):
     retry_key: bytes = b""
     is_retry: bool = False
     """If a `Submit` with these would claim a call of the source, that program moves instead."""
+    precedes_deletion: bool = False
+    """The source's copy is purged too, so that the deletion leaves no text."""
 
 
 class Redirect(Message):
@@ -59,6 +61,8 @@ class MoveOutcome(Message):
     """For `incomplete`, the number of calls that the target has stored."""
     key: str = ""
     """The program that moves instead of `Move.key`, or for `aliased` and `retried`, before it."""
+    commit_number: int = 0
+    """For a `done` import, a commit of the target that has the program."""
 
 
 class ProgramPage(Message):
@@ -112,6 +116,9 @@ class ImportProgram(MoveRequest):
 
 class PurgeProgram(MoveRequest):
     """Delete the source's copy of a program that the target has imported."""
+
+    import_number: int = 0
+    """The `MoveOutcome.commit_number` of that import."""
 
 
 class ListPrograms(Message):

@@ -176,7 +176,10 @@ def build_initial_map(cells: list[CellEntry]) -> SlotMap:
 
 
 def plan_assignment(current: Assignment, weights: Mapping[ShardAddress, float]) -> Assignment:
-    """Give each shard slots in proportion to its weight, and move few slots."""
+    """Give each shard slots in proportion to its weight, and move few slots.
+
+    No cell both sends slots to another cell and receives some, so a backup can copy sources first.
+    """
     return merge_ranges(_plan_ranges(list(current.iterate_ranges()), weights))
 
 
@@ -197,10 +200,19 @@ def _plan_ranges(
             ranges.append((start, start + slot_count, shard))
         return start + slot_count
 
-    free_ranges = [(assign_slots(*item), item[1]) for item in current]
-    for start, end in free_ranges:
-        while start < end:
-            start = assign_slots(start, end, next(shard for shard in quotas if quotas[shard]))
+    def fill_shards(start: int, end: int, shards: Iterable[ShardAddress]) -> int:
+        for shard in shards:
+            start = assign_slots(start, end, shard)
+        return start
+
+    free_ranges = [(assign_slots(start, end, shard), end, shard) for start, end, shard in current]
+    leaving_ranges = [
+        (fill_shards(start, end, (shard for shard in quotas if shard[0] == cell)), end)
+        for start, end, (cell, _) in free_ranges
+        if start < end
+    ]
+    for start, end in leaving_ranges:
+        fill_shards(start, end, quotas)
     return sorted(ranges)
 
 

@@ -9,6 +9,7 @@ import shutil
 import sqlite3
 import time
 import tomllib
+from collections import Counter
 from contextlib import closing
 from pathlib import Path
 
@@ -17,8 +18,8 @@ import uvloop
 from msgspec.structs import replace
 
 from plas.admin.backup.directory import copy_verified, create_atomically, write_manifest
-from plas.admin.backup.plan import check_copy, choose_next_cell, fit_cell_sizes
-from plas.admin.backup.sets import CELL_FILE, CellBackup
+from plas.admin.backup.plan import choose_next_cell, fit_cell_sizes, get_slot_maps
+from plas.admin.backup.sets import CELL_FILE
 from plas.admin.backup.sqlite import copy_sqlite_database
 from plas.admin.claims import find_latest_map
 from plas.deploy.data_directory import (
@@ -26,17 +27,19 @@ from plas.deploy.data_directory import (
     IDENTITY_FILE,
     POSTGRES_SUBDIRECTORY,
     VERSION_FILE,
+    CellBackup,
     Identity,
     read_identity,
     read_json,
     write_json,
 )
 from plas.deploy.member.context import MemberContext
-from plas.protocol.slots import SlotMap
 from plas.runtime.config import ClusterConfig, ConfigError, load_config
 from plas.store.connect import POSTGRES_SCHEMES
 from plas.store.sqlite.recovery import record_restore
 from plas.store.sqlite.server import DATABASE_FILE_NAME
+
+MAX_COPY_COUNT = 3
 
 logger = logging.getLogger(__name__)
 
@@ -46,9 +49,7 @@ def back_up_store(
 ) -> None:
     """Write a data directory for `plas store`. `member` is None for a SQLite store."""
     with create_atomically(backup_dir) as directory:
-        if slot_map := _copy_store(config, cell, member, data_dir, directory):
-            check_copy(cell, slot_map)
-        write_json(directory / CELL_FILE, CellBackup(cell, slot_map))
+        write_json(directory / CELL_FILE, _copy_store(config, cell, member, data_dir, directory))
         write_manifest(directory)
 
 
@@ -57,13 +58,19 @@ def back_up_cluster(data_dir: Path, backup_dir: Path) -> None:
     if (identity := read_identity(data_dir)) is None:
         raise ConfigError(f"{data_dir} is not a data directory of `plas up`")
     config = load_config(data_dir / CONFIG_FILE)
-    copies: dict[int, SlotMap] = {}
+    initial_map, copy_counts = config.build_initial_map(), Counter[int]()
+    copies: dict[int, CellBackup] = {}
     with create_atomically(backup_dir) as directory:
         cell = next((index for index, cell in enumerate(config.cells) if cell.store), None)
         while cell is not None:
+            copy_counts[cell] += 1
+            if copy_counts[cell] > MAX_COPY_COUNT:
+                raise ConfigError(
+                    f"a resize has outdated {MAX_COPY_COUNT} copies of cell {cell}; back up again"
+                )
             copies[cell] = _copy_cell(config, cell, data_dir, directory)
-            cell = choose_next_cell(copies)
-        slot_map = find_latest_map(copies)
+            cell = choose_next_cell(copies, initial_map)
+        slot_map = find_latest_map(get_slot_maps(copies, initial_map))
         for cell in copies.keys() - slot_map.cells.keys():
             shutil.rmtree(directory / _get_store_name(config, cell))
         cell_sizes = fit_cell_sizes(identity.cell_sizes, slot_map)
@@ -127,7 +134,7 @@ def _get_store_name(config: ClusterConfig, cell: int) -> str:
     return next((member.name for member in config.cells[cell].store_members), f"store-{cell}")
 
 
-def _copy_cell(config: ClusterConfig, cell: int, data_dir: Path, directory: Path) -> SlotMap:
+def _copy_cell(config: ClusterConfig, cell: int, data_dir: Path, directory: Path) -> CellBackup:
     if cell >= len(config.cells) or not config.cells[cell].store:
         raise ConfigError(f"the slot map has cell {cell}, but {data_dir} has no store for it")
     if config.cells[cell].store.startswith(POSTGRES_SCHEMES):
@@ -136,15 +143,15 @@ def _copy_cell(config: ClusterConfig, cell: int, data_dir: Path, directory: Path
         )
     name = _get_store_name(config, cell)
     member = name if config.cells[cell].store_members else None
+    if (directory / name).exists():
+        shutil.rmtree(directory / name)
     (directory / name).mkdir()
-    slot_map = _copy_store(config, cell, member, data_dir / name, directory / name)
-    return slot_map or config.build_initial_map()
+    return _copy_store(config, cell, member, data_dir / name, directory / name)
 
 
 def _copy_store(
     config: ClusterConfig, cell: int, member: str | None, data_dir: Path, copy_dir: Path
-) -> SlotMap | None:
-    """Return the copy's slot map, or None if it has the initial one."""
+) -> CellBackup:
     logger.info("copying the store of cell %d", cell)
     if member is None:
         return copy_sqlite_database(data_dir, copy_dir)

@@ -8,37 +8,62 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from plas.admin.claims import find_latest_map
-from plas.deploy.data_directory import CellSize
+from plas.admin.claims import find_latest_map, fit_slot_map
+from plas.deploy.data_directory import CellBackup, CellSize
 from plas.protocol.slots import SlotMap
-from plas.runtime.config import ConfigError
 
 
-def check_copy(cell: int, slot_map: SlotMap) -> None:
-    """Raise `ConfigError` unless a copy that contains `slot_map` has all programs of its slots."""
-    if slot_map.resize is not None:
-        raise ConfigError(
-            f"a resize of cell {cell} is in progress; back up once it has ended, and run "
-            "`plas resize` again if it was interrupted"
-        )
+def get_slot_maps(copies: Mapping[int, CellBackup], initial_map: SlotMap) -> dict[int, SlotMap]:
+    return {cell: copy.slot_map or initial_map for cell, copy in copies.items()}
 
 
-def choose_next_cell(copies: Mapping[int, SlotMap]) -> int | None:
-    """Return a cell that must still be copied, or None if the copies hold every slot.
+def find_outdated_cell(copies: Mapping[int, CellBackup], initial_map: SlotMap) -> int | None:
+    """Return a cell whose copy is missing, or lacks programs that a resize has moved into it."""
+    slot_maps = get_slot_maps(copies, initial_map)
+    latest = find_latest_map(slot_maps)
+    fit = fit_slot_map(slot_maps, latest, list(slot_maps))
+    outdated_cells = {*fit.unclaimed_counts, *fit.cancelled_counts}
+    # Only the sources of the open resize say what they have purged.
+    outdated_cells |= {
+        cell
+        for cell, slot_map in slot_maps.items()
+        if slot_map.resize and _get_resize_id(slot_map) != _get_resize_id(latest)
+    }
+    for position in (position for copy in copies.values() for position in copy.import_positions):
+        cell, shard = position.target
+        if cell in copies and position.map_version >= slot_maps[cell].min_map_versions.get(cell, 0):
+            numbers = copies[cell].commit_numbers
+            if shard >= len(numbers) or numbers[shard] < position.commit_number:
+                outdated_cells.add(cell)
+    return min(outdated_cells, default=None)
 
-    `copies` has the slot map in the copy of each cell so far. Raises `ConfigError` if a program
-    can have moved between two copies, and so be in neither.
+
+def choose_next_cell(copies: Mapping[int, CellBackup], initial_map: SlotMap) -> int | None:
+    """Return a cell that must be copied, or copied again, or None if the copies are complete.
+
+    A program is purged from its source after its import, so sources come before targets.
     """
-    latest = find_latest_map(copies)
-    for cell, slot_map in copies.items():
-        check_copy(cell, slot_map)
-        ranges = slot_map.assignment.list_ranges(cell)
-        if cell in latest.cells and ranges != latest.assignment.list_ranges(cell):
-            raise ConfigError(
-                f"cell {cell} has other slots in its slot map (version {slot_map.version}) than in "
-                f"the latest one (version {latest.version}); back up once the resize has ended"
-            )
-    return min(latest.cells.keys() - copies.keys(), default=None)
+    slot_maps = get_slot_maps(copies, initial_map)
+    latest = find_latest_map(slot_maps)
+    if missing_cells := latest.cells.keys() - copies.keys():
+        return min(missing_cells, key=lambda cell: (_count_gained_slots(latest, cell), cell))
+    for cell in latest.cells:
+        if _get_resize_id(slot_maps[cell]) != _get_resize_id(latest) or (
+            slot_maps[cell].get_source().list_ranges(cell) != latest.get_source().list_ranges(cell)
+        ):
+            return cell
+    return find_outdated_cell({cell: copies[cell] for cell in latest.cells}, initial_map)
+
+
+def _get_resize_id(slot_map: SlotMap) -> int | None:
+    return slot_map.resize.resize_id if slot_map.resize else None
+
+
+def _count_gained_slots(slot_map: SlotMap, cell: int) -> int:
+    source, resize = slot_map.get_source(), slot_map.resize
+    counts = ((resize and resize.target) or source).count_slots()
+    counts.subtract(source.count_slots())
+    return sum(count for shard, count in counts.items() if shard[0] == cell)
 
 
 def fit_cell_sizes(sizes: list[CellSize], slot_map: SlotMap) -> list[CellSize]:

@@ -3,18 +3,18 @@
 import sqlite3
 from contextlib import closing
 from pathlib import Path
+from typing import Any
 
-from plas.protocol.slots import SlotMap
+from plas.deploy.data_directory import CellBackup
 from plas.runtime.config import ConfigError
 from plas.scheduler.log.redaction import LogRedactor
-from plas.store.interface import TOMBSTONE_STATUSES, StorePermanentError
+from plas.store.interface import StorePermanentError
 from plas.store.sqlite.checksums import renew_log_checksums, verify_database
 from plas.store.sqlite.reads import CHUNK_BYTES, RECORD_CHUNK
 from plas.store.sqlite.server import DATABASE_FILE_NAME
 
 
-def copy_sqlite_database(data_dir: Path, copy_dir: Path) -> SlotMap | None:
-    """Return the copy's slot map, or None if it has the initial one."""
+def copy_sqlite_database(data_dir: Path, copy_dir: Path) -> CellBackup:
     source_path, copy_path = data_dir.resolve() / DATABASE_FILE_NAME, copy_dir / DATABASE_FILE_NAME
     draft_path = copy_path.with_suffix(".draft")
     try:
@@ -22,24 +22,29 @@ def copy_sqlite_database(data_dir: Path, copy_dir: Path) -> SlotMap | None:
             source.execute("VACUUM INTO ?", (str(draft_path),))
         with closing(sqlite3.connect(draft_path)) as copy:
             verify_database(copy)
-            slot_map = _redact_log(copy)
+            backup = _redact_log(copy)
             renew_log_checksums(copy)
             copy.commit()
             # The unused space of a page can still hold a removed row, even with `secure_delete`.
             copy.execute("VACUUM INTO ?", (str(copy_path),))
         draft_path.unlink()
-        return slot_map
+        return backup
     except (sqlite3.Error, StorePermanentError) as error:
         raise ConfigError(f"cannot back up {source_path}: {error}") from error
 
 
-def _redact_log(connection: sqlite3.Connection) -> SlotMap | None:
-    def has_tombstone(shard: int, key: str) -> bool:
-        query = "SELECT 1 FROM programs WHERE (shard, key) = (?, ?) AND status IN (?, ?)"
-        return bool(connection.execute(query, (shard, key, *TOMBSTONE_STATUSES)).fetchall())
+def _redact_log(connection: sqlite3.Connection) -> CellBackup:
+    def read_status(shard: int, key: str) -> int | None:
+        query = "SELECT status FROM programs WHERE (shard, key) = (?, ?)"
+        return next((status for (status,) in connection.execute(query, (shard, key))), None)
+
+    def list_records() -> sqlite3.Cursor:
+        query = f"SELECT shard, number, record FROM log WHERE chunk = {RECORD_CHUNK}"
+        return connection.execute(query)
 
     connection.row_factory = sqlite3.Row
-    redactor = LogRedactor(dict(*connection.execute("SELECT * FROM layout")), has_tombstone)
+    layout: dict[str, Any] = dict(*connection.execute("SELECT * FROM layout"))
+    redactor = LogRedactor(layout, read_status, list_records)
     connection.execute("PRAGMA secure_delete = ON")
     # The store trims row by row, so a discarded commit can still have prompts, but no record.
     connection.execute(
@@ -63,4 +68,7 @@ def _redact_log(connection: sqlite3.Connection) -> SlotMap | None:
                     blob.seek(start)
                     blob.write(bytes(erased_bytes))
                 offset, length = offset + erased_bytes, length - erased_bytes
-    return redactor.slot_map
+    numbers = [
+        row[0] for row in connection.execute("SELECT commit_number FROM shards ORDER BY shard")
+    ]
+    return CellBackup(layout["cell"], redactor.slot_map, numbers, redactor.import_positions)

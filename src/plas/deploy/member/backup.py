@@ -8,7 +8,7 @@ import os
 import secrets
 import socket
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any, TypeVar
@@ -17,12 +17,11 @@ import psycopg
 from psycopg.rows import dict_row
 from psycopg.types.json import Jsonb
 
-from plas.deploy.data_directory import POSTGRES_SUBDIRECTORY
+from plas.deploy.data_directory import POSTGRES_SUBDIRECTORY, CellBackup
 from plas.deploy.member.backup_source import build_source_url, confirm_primary, run_while_primary
 from plas.deploy.member.context import MemberContext, wait_until
 from plas.deploy.member.database import Database
 from plas.deploy.member.processes import run_process
-from plas.protocol.slots import SlotMap
 from plas.runtime.config import ConfigError
 from plas.scheduler.log.redaction import LogRedactor
 from plas.store.interface import TOMBSTONE_STATUSES, StorePermanentError, StoreUnavailableError
@@ -50,8 +49,8 @@ DELETE FROM stored_keys WHERE ctid = ANY (ARRAY(
 """
 
 
-async def copy_database(context: MemberContext, member_dir: Path) -> SlotMap | None:
-    """Copy the primary into the empty directory of `context`, and return its slot map.
+async def copy_database(context: MemberContext, member_dir: Path) -> CellBackup:
+    """Copy the primary into the empty directory of `context`.
 
     `member_dir` is the data directory of a member, whose primary it must be.
     """
@@ -78,7 +77,7 @@ async def copy_database(context: MemberContext, member_dir: Path) -> SlotMap | N
         try:
             index = await confirm_primary(pool)
             copy = _copy_snapshot(context, build_source_url(pool, index), copy_url, member_dir)
-            slot_map = await run_while_primary(pool, index, copy)
+            backup = await run_while_primary(pool, index, copy)
         except (psycopg.Error, StorePermanentError, StoreUnavailableError) as error:
             raise ConfigError(f"cannot back up cell {context.cell}: {error}") from error
         finally:
@@ -87,12 +86,12 @@ async def copy_database(context: MemberContext, member_dir: Path) -> SlotMap | N
         await wait_until(lambda: server.poll() is not None)
     if server.returncode != 0:
         raise ConfigError(f"the backup's PostgreSQL server exited with code {server.returncode}")
-    return slot_map
+    return backup
 
 
 async def _copy_snapshot(
     context: MemberContext, source_url: str, copy_url: str, member_dir: Path
-) -> SlotMap | None:
+) -> CellBackup:
     password = context.get_password(CLIENT_ROLE)
     options = f"--search_path={get_schema_name(context.cell)}"
     with (
@@ -140,13 +139,19 @@ def _check_source(
         )
 
 
-def _copy_rows(source: psycopg.Connection[Any], copy: psycopg.Connection[Any]) -> SlotMap | None:
-    def has_tombstone(shard: int, key: str) -> bool:
-        query = f"SELECT 1 FROM programs WHERE (shard, key) = (%s, %s) AND {_IS_TOMBSTONE}"
-        return bool(source.execute(query, (shard, key)).rowcount)
+def _copy_rows(source: psycopg.Connection[Any], copy: psycopg.Connection[Any]) -> CellBackup:
+    def read_status(shard: int, key: str) -> int | None:
+        query = "SELECT status FROM programs WHERE (shard, key) = (%s, %s)"
+        return next((status for (status,) in source.execute(query, (shard, key))), None)
+
+    def list_records() -> Iterator[tuple[int, int, bytes]]:
+        with source.cursor("records", binary=True) as rows:
+            query = f"SELECT shard, number, record FROM ({_LOG_QUERY}) AS commits"
+            for shard, number, record in rows.execute(query):
+                yield shard, number, decompress_value(record)
 
     [layout] = source.cursor(row_factory=dict_row).execute("SELECT * FROM layout")
-    redactor = LogRedactor(layout, has_tombstone)
+    redactor = LogRedactor(layout, read_status, list_records)
     with (
         source.cursor().copy(f"COPY ({_ARCHIVE_QUERY}) TO STDOUT (FORMAT binary)") as blocks,
         copy.cursor().copy("COPY archived_prompts FROM STDIN (FORMAT binary)") as archive,
@@ -171,7 +176,8 @@ def _copy_rows(source: psycopg.Connection[Any], copy: psycopg.Connection[Any]) -
             log.write_row((number, shard, segment, Jsonb(changes), record, prompts, *checksums))
     if layout["schema_version"] >= FIRST_PROMPT_KEY_VERSION:
         copy.execute(_PROMPT_KEY_DELETION)
-    return redactor.slot_map
+    numbers = [row[0] for row in source.execute("SELECT commit_number FROM shards ORDER BY shard")]
+    return CellBackup(layout["cell"], redactor.slot_map, numbers, redactor.import_positions)
 
 
 async def _copy_other_tables(

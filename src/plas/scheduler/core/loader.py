@@ -6,7 +6,14 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from plas.protocol.calls import DeleteProgram, Error, ProgramRequest, Submit, Unsubscribe
+from plas.protocol.calls import (
+    DeleteCall,
+    DeleteProgram,
+    Error,
+    ProgramRequest,
+    Submit,
+    Unsubscribe,
+)
 from plas.protocol.routing import build_program_key, split_program_key
 from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.call_index import CallIndex, decode_entries, list_call_keys
@@ -187,6 +194,7 @@ class ProgramLoader:
                     is_live=is_live,
                     is_present=is_present,
                     submit=submit,
+                    is_deletion=isinstance(request, DeleteProgram | DeleteCall),
                 )
             ):
                 self._commits.add_reply(peer, redirect)

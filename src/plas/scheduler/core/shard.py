@@ -287,6 +287,8 @@ class Shard:
                 self._commits.add_call_keys(key, build_migrated_keys(key, id_hashes))
         self.programs.restore_idle_times(replay.snapshots, self._time_scale, now)
         if self._guard is not None:
+            positions = replay.shard.import_positions if replay.shard else ()
+            self._exporter.import_positions = {item.target: item for item in positions}
             self._stale = StalePrograms(
                 self._guard, self._commits, self.programs, self.lifecycle, self._exporter
             )
@@ -452,6 +454,7 @@ class Shard:
             missed_uptime_s=self._late_changes.missed_uptime_s,
             legacy_outages=self.retention_clock.legacy_outages,
             unreported_attempts=tuple(self._usage.unreported_attempts.values()),
+            import_positions=tuple(self._exporter.import_positions.values()) if self._guard else (),
         )
         return log.build_batch(transaction, self.programs.live, shard_record, wall_time)
 

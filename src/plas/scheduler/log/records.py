@@ -293,6 +293,15 @@ class PoolRecord(Record):
     """For each of `variants`, the `context_tokens` and `context_lost_at` of its engines."""
 
 
+class ImportPosition(Record):
+    """Where another cell has imported the programs that a shard has purged."""
+
+    target: tuple[int, int]
+    map_version: int
+    commit_number: int
+    """Each is the highest of those moves. An earlier copy of `target` lacks a program."""
+
+
 class ShardRecord(Record):
     usage_origin: int
     """The `UsageTotals.last_origin`."""
@@ -319,6 +328,7 @@ class ShardRecord(Record):
     missed_uptime_s: float | None = None
     """That of `LateChanges`."""
     pools: tuple[PoolRecord, ...] = ()
+    import_positions: tuple[ImportPosition, ...] = ()
 
 
 class TransferredKeysRecord(Record):

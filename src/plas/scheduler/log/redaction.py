@@ -1,6 +1,6 @@
 """Removes the text of deleted programs from a commit of the log, for a backup."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import cache, partial
 from typing import Any
 
@@ -8,8 +8,10 @@ import msgspec
 
 from plas.protocol.slots import SlotMap
 from plas.scheduler.core.commits import encode_record
-from plas.scheduler.log.records import CallSummary, CommitRecord, ProgramRecord
+from plas.scheduler.log.records import CallSummary, CommitRecord, ImportPosition, ProgramRecord
+from plas.store.interface import TOMBSTONE_STATUSES
 
+_ENCODED_NONE = msgspec.Raw(encode_record(None))
 _decode_commit_record = msgspec.msgpack.Decoder(CommitRecord[msgspec.Raw]).decode
 _decode_state = msgspec.msgpack.Decoder(ProgramRecord | None).decode
 _decode_summary = msgspec.msgpack.Decoder(CallSummary).decode
@@ -18,14 +20,39 @@ _decode_summary = msgspec.msgpack.Decoder(CallSummary).decode
 class LogRedactor:
     """Removes programs that were deleted, and those that moved, which may be deleted elsewhere.
 
-    `layout` is the store's row of that table. `has_tombstone` takes a shard and a program key.
+    `layout` is the store's row of that table. `read_status` takes a shard and a program key, and
+    returns the status of that row, if any. `list_records` returns the shard, the number and the
+    record of each commit, in any order.
     """
 
-    def __init__(self, layout: dict[str, Any], has_tombstone: Callable[[int, str], bool]) -> None:
+    def __init__(
+        self,
+        layout: dict[str, Any],
+        read_status: Callable[[int, str], int | None],
+        list_records: Callable[[], Iterable[tuple[int, int, bytes]]],
+    ) -> None:
         self._cell = layout["cell"]
-        self._has_tombstone = cache(has_tombstone)
+        self._read_status = cache(read_status)
         body = layout.get("slot_map")  # Schema version 6 lacks the column.
         self.slot_map = msgspec.msgpack.decode(body, type=SlotMap) if body else None
+        self.import_positions: list[ImportPosition] = []
+        self._live_keys: set[tuple[int, str]] = set()
+        """With their shards. These two are set only during a resize."""
+        if self.slot_map and self.slot_map.resize:
+            self._scan_log(list_records())
+
+    def _scan_log(self, records: Iterable[tuple[int, int, bytes]]) -> None:
+        last_entries: dict[tuple[int, str], tuple[int, bool]] = {}
+        last_positions: dict[int, tuple[int, tuple[ImportPosition, ...]]] = {}
+        for shard, number, record in records:
+            commit = _decode_commit_record(record)
+            if commit.shard and number > last_positions.get(shard, (0,))[0]:
+                last_positions[shard] = number, commit.shard.import_positions
+            for entry in commit.changes + commit.snapshots:
+                if number >= last_entries.get((shard, entry.key), (0,))[0]:
+                    last_entries[shard, entry.key] = number, entry.state != _ENCODED_NONE
+        self._live_keys = {item for item, (_, is_live) in last_entries.items() if is_live}
+        self.import_positions = [item for _, items in last_positions.values() for item in items]
 
     def redact_record(
         self, shard: int, number: int, record: bytes, prompt_bytes: int
@@ -66,10 +93,14 @@ class LogRedactor:
         return commit.written_at is None and not (self.slot_map and self.slot_map.resize)
 
     def _is_removed(self, shard: int, key: str) -> bool:
-        slot_map = self.slot_map
-        return self._has_tombstone(shard, key) or (
-            slot_map is not None
-            and slot_map.resize is None
-            and not slot_map.needs_migration()
-            and slot_map.locate_key(key) != (self._cell, shard)
+        slot_map, status = self.slot_map, self._read_status(shard, key)
+        if status in TOMBSTONE_STATUSES:
+            return True
+        if slot_map is None or slot_map.needs_migration():
+            return False
+        slot, address = slot_map.compute_key_slot(key), (self._cell, shard)
+        # The source of a resize has a program until its purge.
+        is_held = status is not None or (shard, key) in self._live_keys
+        return slot_map.assignment.get_shard(slot) != address and not (
+            is_held and slot_map.get_source().get_shard(slot) == address
         )

@@ -14,6 +14,7 @@ from plas.protocol.moves import (
     PurgeProgram,
 )
 from plas.protocol.routing import build_program_key, split_program_key
+from plas.protocol.slots import ShardAddress
 from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.call_index import CallIndex, decode_entries
@@ -27,7 +28,7 @@ from plas.scheduler.core.reads import PendingRead
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.log.exported_retries import ExportedRetries
 from plas.scheduler.log.purge import LogPurge
-from plas.scheduler.log.records import CallRecord, CallSummary
+from plas.scheduler.log.records import CallRecord, CallSummary, ImportPosition
 from plas.scheduler.resize.slot_guard import SlotGuard
 from plas.store.interface import (
     TOMBSTONE_STATUSES,
@@ -82,6 +83,8 @@ class Exporter:
         exported_retries: ExportedRetries,
         statistics: Statistics,
     ) -> None:
+        self.import_positions: dict[ShardAddress, ImportPosition] = {}
+        """By target. The log keeps them for backups."""
         self._guard = guard
         self._commits = commits
         self._call_index = call_index
@@ -194,9 +197,20 @@ class Exporter:
 
         def drop_rows(result: ReadResult, _now: float) -> None:
             self.drop_program(key, result)
+            self._record_import(request.move, request.import_number)
             self._commits.add_reply(peer, MoveOutcome(request.request_id, "done"))
 
         self._read_row(peer, request, drop_rows)
+
+    def _record_import(self, move: Move, commit_number: int) -> None:
+        """A recovery can lower the target's commit numbers, and raises its minimum version."""
+        min_version = self._guard.slot_maps.current.min_map_versions.get(move.target[0], 0)
+        position = ImportPosition(move.target, move.map_version, commit_number)
+        if (last := self.import_positions.get(move.target)) and last.map_version >= min_version:
+            position.map_version = max(position.map_version, last.map_version)
+            position.commit_number = max(position.commit_number, last.commit_number)
+        if move.target[0] != move.source[0]:
+            self.import_positions[move.target] = position
 
     def drop_program(self, key: str, row: ReadResult) -> None:
         """Delete the stored program that `row` has, with no tombstone."""

@@ -67,12 +67,13 @@ class Importer:
             self._commits.add_call_keys(key, request.page.call_keys)
         if request.move.call_keys:
             self._guard.mark_absent(request.move.resize_id, request.move.call_keys)
-        if key in self._programs.by_key:
-            self._commits.add_reply(peer, MoveOutcome(request.request_id, "done"))
-        elif request.page.status == "absent":
+        if page.status == "absent":
             self._guard.mark_absent(request.move.resize_id, key)
+        if key in self._programs.by_key:
+            self._commits.add_reply(peer, self._build_done_outcome(request))
+        elif page.status == "absent":
             self._import_rejections(key, page, now)
-            self._commits.add_reply(peer, MoveOutcome(request.request_id, "done"))
+            self._commits.add_reply(peer, self._build_done_outcome(request))
         elif key in self._loading_keys or self._is_backlog_full():
             self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
         else:
@@ -81,6 +82,10 @@ class Importer:
             read = PendingRead(*split_program_key(key), ReadProgram(key), store_page)
             read.on_loss = reject_page
             self._commits.reads.add(read)
+
+    def _build_done_outcome(self, request: ImportProgram) -> MoveOutcome:
+        number = self._commits.transaction.number
+        return MoveOutcome(request.request_id, "done", commit_number=number)
 
     def _import_rejections(self, key: str, page: ProgramPage, now: float) -> None:
         if (rejections := page.rejections) and (pool := self._pools.get_served(rejections.model)):
@@ -99,19 +104,19 @@ class Importer:
     ) -> MoveOutcome:
         key, page = request.move.key, request.page
         if stored is not None and stored.status != ProgramStatus.IMPORTING:
-            return MoveOutcome(request.request_id, "done")
+            return self._build_done_outcome(request)
         rows = self._commits.get_moved_rows()
         if page.status in ("deleted", "expiring"):
             status = ProgramStatus.DELETED if page.status == "deleted" else ProgramStatus.EXPIRING
             rows.programs[key] = status, page.snapshot
-            return MoveOutcome(request.request_id, "done")
+            return self._build_done_outcome(request)
         record = (
             msgspec.msgpack.decode(stored.state, type=ImportRecord) if stored else ImportRecord()
         )
         if page.status == "stored" and not page.snapshot:
             rows.programs[key] = LOST_ROW
             rows.dropped_results += record.result_ids
-            return MoveOutcome(request.request_id, "done")
+            return self._build_done_outcome(request)
         if page.status == "stored" and record.call_count and _exceeds_snapshot(record, page):
             rows.dropped_keys.append(key)
             rows.dropped_results += record.result_ids
@@ -120,7 +125,7 @@ class Importer:
             self._store_calls(key, page, record)
             if page.status == "stored":
                 self._store_program(key, page, record, now)
-                return MoveOutcome(request.request_id, "done")
+                return self._build_done_outcome(request)
             rows.programs[key] = ProgramStatus.IMPORTING, encode_record(record)
         return MoveOutcome(request.request_id, "incomplete", record.call_count)
 

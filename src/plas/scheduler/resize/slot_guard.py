@@ -68,6 +68,7 @@ class SlotGuard:
         is_live: bool,
         is_present: bool,
         submit: Submit | None = None,
+        is_deletion: bool = False,
     ) -> Redirect | MoveNeeded | Error | None:
         """Return the reply to a request for `key`, unless this shard's state is authoritative.
 
@@ -86,7 +87,7 @@ class SlotGuard:
         if (resize := slot_map.resize) is None:
             return None
         source = resize.source.get_shard(slot_map.compute_key_slot(key))
-        knows_program = is_present or (resize.resize_id, key) in absent_keys
+        knows_program = (is_present and not is_deletion) or (resize.resize_id, key) in absent_keys
         knows_call = not call_keys or (resize.resize_id, call_keys) in absent_keys
         if source == self.address or (knows_program and knows_call):
             return None
@@ -100,6 +101,7 @@ class SlotGuard:
             submit.alias if submit and not is_present else b"",
             submit.retry_key if submit else b"",
             submit is not None and submit.is_retry,
+            is_deletion,
         )
         return MoveNeeded(request_id, move)
 
