@@ -227,19 +227,6 @@ def test_rows_of_earlier_releases_keep_their_age(written_at, time_scale, outages
     assert clock.compute_row_cutoff(RETENTION_S) == 1000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deleted call ID always gets 410")
-def test_index_rows_of_an_expired_program_expire(build_harness):
-    def count_index_rows():
-        return harness.database._connection.execute("SELECT count(*) FROM call_index").fetchone()[0]
-
-    harness = build_harness(idle_timeout_s=1)
-    harness.submit("c0", is_inferred=True)
-    harness.host.complete_next()
-    advance_with_retention(harness, 10 * RETENTION_S)
-    assert harness.send(calls.GetCall, "c0")[0].code == "program_deleted"
-    assert count_index_rows() == 0
-
-
 def test_cancelled_attempt_on_the_last_host_does_not_keep_its_program(harness):
     harness.submit("c0")
     harness.fail_over()

@@ -41,6 +41,7 @@ from plas.scheduler.core.state import (
     Program,
 )
 from plas.scheduler.core.submission import find_prompt_overflow
+from plas.scheduler.core.tombstones import build_tombstone
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.log.purge import LogPurge
 from plas.scheduler.log.records import CallSummary
@@ -124,6 +125,7 @@ class Lifecycle:
 
     def delete_program(self, program: Program, now: float) -> None:
         program.is_finished = program.is_deleted = True
+        program.tombstone = build_tombstone(program)
         self._waiters.end_program(program)
         self._abandoned.discard_program(program)
         self._log_purge.record_deletion(program.tenant)

@@ -24,7 +24,7 @@ from plas.scheduler.log.records import (
 from plas.scheduler.log.retention_clock import RetentionClock
 from plas.scheduler.log.writer import LogWriter
 from plas.scheduler.pools.registry import ModelPools
-from plas.store.interface import ProgramStatus, StoredProgram
+from plas.store.interface import TOMBSTONE_STATUSES, ProgramStatus, StoredProgram
 
 MEAN_IDLE_HISTORY_BYTES = 64 << 10
 """Idle programs' histories may take this much memory per program of the shard's capacity."""
@@ -39,9 +39,11 @@ def restore_dormant_program(stored: StoredProgram, now: float) -> Program:
     key = stored.key
     if is_program_lost(stored):
         return build_lost_program(key, now)
-    if stored.status == ProgramStatus.DELETED:
+    if stored.status in TOMBSTONE_STATUSES:
         program = Program(key, *split_program_key(key), now, now, is_finished=True, is_deleted=True)
-        program.forwarding_hash = stored.state.decode()
+        program.tombstone = stored.status, stored.state
+        if stored.status == ProgramStatus.DELETED:
+            program.forwarding_hash = stored.state.decode()
         return program
     snapshot = decode_snapshot(stored.state)
     return restore_program(key, snapshot, list(map(decode_summary, snapshot.summaries)), now)
@@ -260,6 +262,7 @@ class Programs:
         """Store a tombstone for `program`, which has no call, so that its ID stays taken here."""
         program.is_finished = program.is_deleted = True
         program.forwarding_hash = session_hash
+        program.tombstone = ProgramStatus.DELETED, session_hash.encode()
         self.unload(program, now)
 
     def unload(self, program: Program, now: float) -> None:

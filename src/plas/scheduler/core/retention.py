@@ -1,5 +1,6 @@
-"""Deletes the programs of a shard whose retention period has ended."""
+"""Deletes the programs of a shard whose retention period has ended, and later their tombstones."""
 
+from functools import partial
 from itertools import islice
 
 from plas.scheduler.core.commits import CommitQueue
@@ -7,10 +8,12 @@ from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.loader import ProgramLoader
 from plas.scheduler.core.programs import Programs, restore_dormant_program
 from plas.scheduler.core.reads import PendingRead
+from plas.scheduler.core.tombstones import PERMANENT_TOMBSTONE
+from plas.scheduler.log.purge import LogPurge
 from plas.scheduler.log.retention_clock import RetentionClock
 from plas.scheduler.resize.exports import Exporter
 from plas.scheduler.resize.slot_guard import SlotGuard
-from plas.store.interface import ReadExpired, ReadResult
+from plas.store.interface import ProgramStatus, ReadExpired, ReadResult, StoredProgram
 
 EXPIRY_BATCH_SIZE = 200
 
@@ -24,6 +27,7 @@ class Retention:
         lifecycle: Lifecycle,
         loader: ProgramLoader,
         clock: RetentionClock,
+        log_purge: LogPurge,
         guard: SlotGuard | None,
         exporter: Exporter | None,
     ) -> None:
@@ -32,6 +36,7 @@ class Retention:
         self._lifecycle = lifecycle
         self._loader = loader
         self._clock = clock
+        self._log_purge = log_purge
         self._pending_number: int | None = None
         """The number of the oldest commit that was pending at the last tick."""
         self._guard = guard
@@ -46,39 +51,59 @@ class Retention:
             self._clock.advance(elapsed_wall_s)
 
     def expire_programs(self, retention_s: float, now: float) -> None:
-        if not self._is_resizing():
-            self._expire_idle_programs(self._clock.uptime_s - retention_s, now)
-        read = ReadExpired(self._clock.compute_row_cutoff(retention_s), EXPIRY_BATCH_SIZE)
+        uptime_s = self._clock.uptime_s
+        self._expire_idle_programs(uptime_s - retention_s, now)
+        self._read_expired(self._clock.compute_row_cutoff(retention_s), ProgramStatus.DORMANT)
+        # A backup needs a tombstone for as long as the log has its program's text.
+        purged_uptime_s = self._log_purge.update_purged_uptime_s(uptime_s)
+        self._read_expired(min(uptime_s - retention_s, purged_uptime_s), ProgramStatus.EXPIRING)
 
-        def delete_programs(result: ReadResult, now: float) -> None:
-            if not self._is_resizing() and self._delete_stored_programs(result, now):
-                self._commits.reads.add(PendingRead("", "", read, delete_programs))
+    def _read_expired(self, cutoff_s: float, status: ProgramStatus) -> None:
+        read = ReadExpired(cutoff_s, EXPIRY_BATCH_SIZE, status)
+        self._commits.reads.add(PendingRead("", "", read, partial(self._expire_rows, read)))
 
-        self._commits.reads.add(PendingRead("", "", read, delete_programs))
+    def _expire_rows(self, read: ReadExpired, result: ReadResult, now: float) -> None:
+        rows = [row for row in result.programs if not self._is_in_use(row.key)]
+        for row in rows:
+            self._expire_row(row, now)
+        if rows:
+            self._read_expired(read.cutoff_s, read.status)
 
-    def _is_resizing(self) -> bool:
-        """An exported row must not change, and an imported one must not vanish."""
-        return self._guard is not None and self._guard.is_resizing()
+    def _is_in_use(self, key: str) -> bool:
+        is_loaded = key in self._programs.by_key or key in self._loader.loading
+        return is_loaded or self._commits.has_uncommitted_change(key)
 
-    def _delete_stored_programs(self, result: ReadResult, now: float) -> bool:
-        """Return whether any program of `result` was deleted."""
-        has_deleted = False
-        for stored in result.programs:
-            key = stored.key
-            is_in_use = key in self._programs.by_key or key in self._loader.loading
-            if is_in_use or self._commits.has_uncommitted_change(key):
-                continue
-            if self._guard and self._exporter and self._guard.is_stale(key):
-                # A tombstone would replace the other shard's program at its import.
-                self._exporter.drop_program(key, ReadResult([stored]))
-            else:
-                self._lifecycle.delete_program(restore_dormant_program(stored, now), now)
-            has_deleted = True
-        return has_deleted
+    def _expire_row(self, row: StoredProgram, now: float) -> None:
+        key, guard, is_tombstone = row.key, self._guard, row.status == ProgramStatus.EXPIRING
+        if guard and self._exporter and guard.is_stale(key):
+            # A tombstone would replace the other shard's program at its import.
+            self._exporter.drop_program(key, ReadResult([row]))
+        elif guard and guard.is_moving(key) and (is_tombstone or not guard.owns_slot(key)):
+            # An exported row must not change, and an imported one must not vanish. Writing it again
+            # restarts its period, as its import does, and lets the next read reach later rows.
+            self._commits.get_moved_rows().programs[key] = row.status, row.state
+        elif is_tombstone:
+            self._expire_tombstone(row)
+        else:
+            self._lifecycle.delete_program(restore_dormant_program(row, now), now)
+
+    def _expire_tombstone(self, row: StoredProgram) -> None:
+        self._programs.dormant.discard(row.key)
+        rows = self._commits.get_moved_rows()
+        if row.state:
+            rows.programs[row.key] = PERMANENT_TOMBSTONE
+            rows.dropped_call_keys.append((row.key, row.state))
+        else:
+            rows.dropped_tombstones[row.key] = None
 
     def _expire_idle_programs(self, cutoff_s: float, now: float) -> None:
-        delivered = (item for item in self._programs.idle.values() if not item.abandonments)
-        for program in list(islice(delivered, EXPIRY_BATCH_SIZE)):
+        guard = self._guard
+        candidates = (
+            program
+            for program in self._programs.idle.values()
+            if not program.abandonments and (guard is None or guard.owns_slot(program.key))
+        )
+        for program in list(islice(candidates, EXPIRY_BATCH_SIZE)):
             assert program.active_uptime_s is not None
             # A finished program is about to get a row, which has the time of its end.
             is_due = program.active_uptime_s < cutoff_s and program.expects_calls()

@@ -254,6 +254,7 @@ class Shard:
             lifecycle=lifecycle,
             loader=self._loader,
             clock=self.retention_clock,
+            log_purge=self.log_purge,
             guard=guard,
             exporter=self._exporter if guard else None,
         )

@@ -1,5 +1,7 @@
 """Removes the commits that can hold deleted text from a shard's log."""
 
+import math
+
 from plas.protocol.moves import MoveOutcome, PurgeTenantText
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.log.writer import LogWriter
@@ -13,10 +15,24 @@ class LogPurge:
         self._log = log
         self._numbers: dict[str, int] = {}
         """By tenant, a commit after its last deletion. A repeated request needs no new purge."""
+        self._purged_uptime_s = -math.inf
+        self._awaited_purge: tuple[int, float] | None = None
+        """A purge's commit number, and the retention clock of the deletions that it covers."""
 
     @property
     def required_number(self) -> int:
         return self._log.get_required_log_start() if self._log else 0
+
+    def update_purged_uptime_s(self, uptime_s: float) -> float:
+        """Return a time such that the log has no text of the programs deleted before it."""
+        purge_number = self._log.get_purge_number() if self._log else 0
+        current_purge = purge_number, uptime_s
+        for number, covered_s in (self._awaited_purge or current_purge, current_purge):
+            if self.first_stored_number < number:
+                self._awaited_purge = number, covered_s
+                break
+            self._purged_uptime_s, self._awaited_purge = covered_s, None
+        return self._purged_uptime_s
 
     def record_deletion(self, tenant: str) -> None:
         self._numbers.pop(tenant, None)

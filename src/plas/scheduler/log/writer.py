@@ -106,6 +106,9 @@ class LogWriter:
     def get_required_log_start(self) -> int:
         return self._compaction.required_log_start
 
+    def get_purge_number(self) -> int:
+        return self._compaction.purge_number
+
     def prepare_eviction(self, program: Program) -> bool:
         """Archive or drop the program's prompts. Return whether its row fits the next commit."""
         needs_prompts = program.retains_prompts or program.open_calls
@@ -197,7 +200,8 @@ class LogWriter:
             ]
             batch.archived_prompts += rows.archived_prompts
             batch.dropped_prompts += rows.dropped_keys
-            batch.dropped_programs += rows.dropped_keys
+            batch.dropped_programs += (*rows.dropped_keys, *rows.dropped_tombstones)
+            batch.dropped_call_keys = rows.dropped_call_keys
             batch.dropped_results += rows.dropped_results
         return entries
 
@@ -261,7 +265,7 @@ def _compute_purge_number(batch: Batch, transaction: Transaction) -> int:
     """
     if not (batch.programs or batch.dropped_programs):
         return 0
-    if batch.dropped_programs or any(
+    if (transaction.moved_rows and transaction.moved_rows.dropped_keys) or any(
         program.is_deleted and program.call_count > len(program.history)
         for program in transaction.programs.values()
     ):
@@ -272,10 +276,8 @@ def _compute_purge_number(batch: Batch, transaction: Transaction) -> int:
 
 
 def _write_dormant_program(batch: Batch, program: Program) -> None:
-    if program.is_deleted:
-        batch.programs.append(
-            (program.key, ProgramStatus.DELETED, program.forwarding_hash.encode())
-        )
+    if program.tombstone is not None:
+        batch.programs.append((program.key, *program.tombstone))
         batch.dropped_results += [call.result_id for call in iterate_newest_first(program)]
     else:
         snapshot = ProgramSnapshot(_build_full_record(program), list(program.history.values()))

@@ -41,8 +41,11 @@ class SlotGuard:
             return self.owns_slot(key)
         return not self.is_stale(key)
 
-    def is_resizing(self) -> bool:
-        return self.slot_maps.current.resize is not None
+    def is_moving(self, key: str) -> bool:
+        """Return whether the open resize has reassigned the slot of `key`."""
+        slot_map = self.slot_maps.current
+        slot = slot_map.compute_key_slot(key)
+        return slot_map.get_source().get_shard(slot) != slot_map.assignment.get_shard(slot)
 
     def accepts_move(self, move: Move) -> bool:
         """A recovery can have cancelled a move from before the store's minimum version."""
