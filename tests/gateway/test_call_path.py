@@ -214,7 +214,7 @@ def test_reply_that_cannot_be_rendered_fails_only_its_own_request(scripted):
 def test_only_long_text_is_compressed(start_scripted, text_length, is_compressed):
     scripted = start_scripted(gateway=GatewaySettings(min_compressed_bytes=1000))
     messages = [{"role": "user", "content": "a" * text_length}]
-    scripted.send("POST", "/v1/chat/completions", {"messages": messages})
+    scripted.send("POST", "/v1/chat/completions", {"messages": messages}, {"X-Call-Id": "c"})
     content = scripted.owner.receive(calls.Submit).content
     assert (len(content) < text_length) == is_compressed
     assert json.loads(decompress_content(content)) == messages

@@ -83,9 +83,19 @@ def test_calls_become_durable_instead_of_filling_the_buffer(fleet):
     for _ in range(10):
         fleet.send("POST", CHAT_PATH, BODY)
         flags.append((submit := fleet.owner.receive(calls.Submit)).is_volatile)
+        assert (decompress_content(submit.content) == submit.content) == submit.is_volatile
         admit_call(fleet.owner, submit, submit.is_volatile)
         wait_until(lambda: fleet.gateway.owners.buffered_bytes == sum(flags) * BODY_BYTES)
     assert flags == [True] * 2 + [False] * 8
+
+
+def test_whole_prompt_of_a_call_that_became_durable_is_compressed(fleet):
+    for _ in range(3):
+        fleet.send("POST", CHAT_PATH, BODY)
+        submit = fleet.owner.receive(calls.Submit)
+    fleet.owner.send_error(submit, "base_unknown")
+    whole = fleet.owner.receive(calls.Submit)
+    assert not whole.is_volatile and len(whole.content) < BODY_BYTES / 10
 
 
 def test_few_programs_change_their_durability_with_the_buffer_share():

@@ -87,6 +87,7 @@ class CallInput(msgspec.Struct, gc=False):
     decoded_messages: list[ChatMessage] = []
     """The last of `messages`, if the caller has them in this form. `build_submit` consumes them."""
     retains_prompt: bool = False
+    is_volatile: bool = False
     source_api: SourceApi | None = None
     """Set if the messages are a translation."""
     service_tier: object = None
@@ -141,35 +142,25 @@ class PromptEncoder:
     ) -> Submit:
         """If `is_incremental`, replace the messages before the last assistant message by a key."""
         messages = _decode_new_messages(call, is_incremental)
-        start = len(call.messages) - len(messages)
-        keys = call.keys or self._compute_keys(call, start)
+        keys = call.keys or self._compute_keys(call, len(call.messages) - len(messages))
         submit = self._build_request(tenant, program_id, call_id, call, keys)
         if call.parent is None:  # Otherwise the key covers only a part of the prompt.
             submit.prompt_key = keys.prompt_key
             submit.base_key = (is_incremental and keys.base_key) or 0
-        encoded_messages = list(call.messages[start:])
         is_opening = call.parent is None and not submit.base_key
-        api, has_stop = call.source_api, bool(call.parameters.stop)
-        if api and prepare_messages(messages, api, is_opening, has_stop):
-            encoded_messages[:] = encode_messages(messages)
-        list_tools = _ToolNames(messages, call.tools_message).get_index
-        for index, message in enumerate(messages):
-            if message.role == "assistant":
-                call.last_output = message
-            if message.tool_calls or message.tool_call_id:
-                encoded = encoded_messages[index]
-                encoded_messages[index] = remove_program_tags(message, encoded, list_tools)
-        if call.tools_message and not (call.has_parent_tools or submit.base_key):
-            messages.insert(0, _decode_tools(call.tools_message))
-            encoded_messages.insert(0, call.tools_message)
+        content = _encode_content(call, messages, is_opening, has_base=bool(submit.base_key))
         self._set_segments(submit, messages, is_opening)
-        content = b"[%b]" % call.separator.join(encoded_messages)
         if call.compressed_span is not None and call.compressed_span[0] == content:
             content = call.compressed_span[1]
-        elif len(content) >= self._min_compressed_bytes:
-            content = self._compressor.compress(content)
-        submit.content = content
+        elif not call.is_volatile:
+            content = self.compress_content(content)
+        submit.content, submit.is_volatile = content, call.is_volatile
         return submit
+
+    def compress_content(self, content: bytes) -> bytes:
+        """This pays only for stored text: it costs four times as much as sending the text."""
+        is_short = len(content) < self._min_compressed_bytes
+        return content if is_short else self._compressor.compress(content)
 
     def _compute_keys(self, call: CallInput, start: int) -> PromptKeys:
         tools, separator, salt = call.tools_message, call.separator, KEY_SALTS[call.retains_prompt]
@@ -244,6 +235,11 @@ class PromptEncoder:
         submit.segments = segments
 
 
+def encode_whole_prompt(call: CallInput) -> bytes:
+    """Return the `Submit.content` that a volatile `call` would have without a base."""
+    return _encode_content(call, _decode_new_messages(call, False), True, has_base=False)
+
+
 def encode_messages(messages: list[ChatMessage]) -> list[bytes]:
     return list(map(_json_encoder.encode, messages))
 
@@ -282,6 +278,27 @@ def _decode_new_messages(call: CallInput, is_incremental: bool) -> list[ChatMess
         if message.role == "assistant" and is_incremental and not keys:
             break
     return messages[::-1] + last_messages
+
+
+def _encode_content(
+    call: CallInput, messages: list[ChatMessage], is_opening: bool, *, has_base: bool
+) -> bytes:
+    """`messages` are the last of `call.messages`. They become those of the returned array."""
+    encoded_messages = list(call.messages[len(call.messages) - len(messages) :])
+    api, has_stop = call.source_api, bool(call.parameters.stop)
+    if api and prepare_messages(messages, api, is_opening, has_stop):
+        encoded_messages[:] = encode_messages(messages)
+    list_tools = _ToolNames(messages, call.tools_message).get_index
+    for index, message in enumerate(messages):
+        if message.role == "assistant":
+            call.last_output = message
+        if message.tool_calls or message.tool_call_id:
+            encoded = encoded_messages[index]
+            encoded_messages[index] = remove_program_tags(message, encoded, list_tools)
+    if call.tools_message and not (call.has_parent_tools or has_base):
+        messages.insert(0, _decode_tools(call.tools_message))
+        encoded_messages.insert(0, call.tools_message)
+    return b"[%b]" % call.separator.join(encoded_messages)
 
 
 def _decode_tools(tools_message: bytes) -> ChatMessage:

@@ -27,7 +27,7 @@ from plas.gateway.identifiers import (
 )
 from plas.gateway.large_bodies import is_too_dense
 from plas.gateway.pending import Resubmitter
-from plas.gateway.prompts import PromptEncoder
+from plas.gateway.prompts import PromptEncoder, encode_whole_prompt
 from plas.gateway.steps import Resume, Steps
 from plas.protocol import calls
 from plas.protocol.call_keys import compute_call_digest, compute_model_digest, get_root
@@ -160,7 +160,9 @@ class CompletionSender(CallSender):
         if request.is_volatile:
             owners = gateway.owners
             buffer_share = owners.buffered_bytes / owners.settings.buffered_bytes
-            request.is_volatile = can_keep_body(buffer_share, request.program_id)
+            if not can_keep_body(buffer_share, request.program_id):
+                request.is_volatile = False
+                request.content = gateway.prompts.compress_content(request.content)
         sampling = request.sampling
         sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
         sampling.is_streamed = self.identity.is_streaming
@@ -192,4 +194,4 @@ class CompletionSender(CallSender):
 
 
 def _encode_whole_prompt(prompts: PromptEncoder, decode: RequestDecoder, body: bytes) -> bytes:
-    return prompts.build_submit("", "", "", decode(prompts, body, None, True).call, False).content
+    return encode_whole_prompt(decode(prompts, body, None, True).call)

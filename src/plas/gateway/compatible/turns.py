@@ -92,8 +92,9 @@ class Conversation(Generic[ItemT]):
             suffix,
         )
         call.keys = PromptKeys(base_key, prompt_key, xxh3_64_intdigest(unstable_text, checksum))
-        base = encode_messages(self.translate_items(0, last_start)) if is_whole else ()
-        call.messages = [*call.messages, *base, *last_turn]
+        base = self.translate_items(0, last_start) if is_whole else []
+        call.messages = [*call.messages, *encode_messages(base), *last_turn]
+        call.decoded_messages[:0] = base
 
     def translate_opening(
         self,

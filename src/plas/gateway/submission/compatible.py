@@ -31,7 +31,15 @@ from plas.protocol.chat import ChatMessage
 FULL_PROGRAM_RETRY_AFTER_S = 1.0
 
 _SUCCESSOR_CAUSES = ("program_finished", "program_too_large", "too_many_pending_calls")
-_PROMPT_FIELDS = ("parent", "base_key", "prompt_key", "segments", "content", "sampling")
+_PROMPT_FIELDS = (
+    "parent",
+    "base_key",
+    "prompt_key",
+    "segments",
+    "content",
+    "sampling",
+    "is_volatile",
+)
 """The fields of a `Submit` that depend on the form of its prompt."""
 
 
@@ -116,6 +124,7 @@ class Submission(CompletionSender):
             raise request.rejection
         prompts, parent, program_id = self.gateway.prompts, request.parent, self.explicit_program_id
         self.set_identity(request.identity)
+        request.call.is_volatile = self.has_generated_id and not request.requires_stored_text
         submit = prompts.build_submit(
             self.tenant, program_id or "", self.call_id, request.call, not (parent or is_whole)
         )
@@ -126,7 +135,6 @@ class Submission(CompletionSender):
             submit.retry_key = prompts.hash.compute_digest(data, submit.body_mac + scope)
             submit.is_retry = is_sdk_retry(self.headers)
             submit.is_first_send = not self.headers.get(PROXY_REQUEST_ID_HEADER)
-            submit.is_volatile = not request.requires_stored_text
         if parent is not None:
             if program_id not in (None, parent.program_id):
                 raise build_request_error(
