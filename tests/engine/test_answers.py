@@ -1,6 +1,5 @@
 """A server's response becomes the call's result unchanged, and its work is charged."""
 
-import contextlib
 import itertools
 import json
 
@@ -11,7 +10,7 @@ from hypothesis import strategies as st
 
 from plas.engine.adapter.attempt import compute_call_service_us
 from plas.engine.adapter.chunks import Chunk, Delta, FunctionDelta, ToolCallDelta, Usage
-from plas.engine.adapter.client import ServerError, _ResponseParser, _StreamEndedError
+from plas.engine.adapter.client import ServerError, _ResponseParser
 from plas.protocol.calls import PromptPart
 from plas.protocol.chat import decode_tool_calls
 from plas.protocol.engines import Progress, Sampling
@@ -141,9 +140,8 @@ def test_response_is_parsed_however_it_is_split(is_streamed, text, offsets):
     chunks = []
     parser = _ResponseParser(chunks.append)
     offsets = [0, *sorted(offsets), len(body) + 200]
-    with pytest.raises(_StreamEndedError) if is_streamed else contextlib.nullcontext():
-        for start, end in itertools.pairwise(offsets):
-            parser.parse(200, body[start:end])
+    has_ended = any(parser.parse(200, [body[i:j]]) for i, j in itertools.pairwise(offsets))
+    assert has_ended == is_streamed
     parser.parse_document()
     assert [chunk.choices[0].message.content for chunk in chunks] == [text]
 

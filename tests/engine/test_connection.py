@@ -8,7 +8,7 @@ import socket
 import pytest
 
 from plas.engine.adapter.client import MAX_RETRY_AFTER_S, ServerClient, ServerError
-from plas.engine.adapter.connection import _Connection
+from plas.engine.adapter.connection import Connection
 from tests.engine.helpers import TIMEOUT_S
 
 DOCUMENT = json.dumps({"choices": [{"message": {"content": "a"}, "finish_reason": "stop"}]})
@@ -65,15 +65,15 @@ def test_stream_ends_at_its_last_event_although_the_connection_stays_open(last_e
 
 
 def test_connection_probes_a_silent_server_so_that_a_half_open_one_ends(monkeypatch):
-    send_request, options = _Connection.send_request, []
+    send_request, options = Connection.send_request, []
 
     def record_options(connection, *arguments):
-        get_option = connection.transport.get_extra_info("socket").getsockopt
+        get_option = connection._socket.getsockopt
         options.append(get_option(socket.SOL_SOCKET, socket.SO_KEEPALIVE))
         options.append(get_option(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE))
         return send_request(connection, *arguments)
 
-    monkeypatch.setattr(_Connection, "send_request", record_options)
+    monkeypatch.setattr(Connection, "send_request", record_options)
     request_completions([build_response(DOCUMENT)], 1)
     assert options == [1, 10]
 

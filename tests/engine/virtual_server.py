@@ -100,7 +100,7 @@ class VirtualServer(Simulation):
             raise self.list_behavior
         return json.dumps({"data": [{"id": name} for name in self.model_names]}).encode()
 
-    async def stream_completion(self, body, on_chunk, _headers=None, _is_text_completion=False):
+    async def stream_completion(self, body, on_chunk, *_arguments):
         if (body := json.loads(body)).get("max_tokens") != CANARY_TOKENS:
             self.request_times.append(self.now)
             self.responses.append(response := asyncio.Future())

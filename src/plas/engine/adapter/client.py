@@ -5,7 +5,7 @@ import contextlib
 import errno
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from email.utils import parsedate_to_datetime
 from typing import Any
 
@@ -14,11 +14,13 @@ import msgspec
 from plas.engine.adapter.attempt import WorkExtent
 from plas.engine.adapter.chunks import Chunk
 from plas.engine.adapter.connection import (
+    Buffer,
     ConnectError,
-    ConnectionPool,
+    Connection,
     ResponseHead,
     UnterminatedBodyError,
 )
+from plas.engine.adapter.connection_pool import ConnectionPool
 from plas.protocol.engines import OVERLOAD_STATUSES
 
 FETCH_TIMEOUT_S = 3.0
@@ -94,8 +96,15 @@ class ResponseTooLargeError(ServerError):
         super().__init__(f"a response or event exceeds {MAX_BUFFER_BYTES} bytes")
 
 
-class _StreamEndedError(Exception):
-    """The stream is complete, whether or not the server ends its response."""
+class PolledResponse(msgspec.Struct, gc=False):
+    """Lets the caller of `stream_completion` read the response on a timer, and decode its runs."""
+
+    accept_run: Callable[[list[bytes]], bool]
+    """Gets the pieces of a read before the parser does, and returns whether it has taken them."""
+    connection: Connection | None = None
+
+    def set_connection(self, connection: Connection) -> None:
+        self.connection = connection
 
 
 class _Buffer:
@@ -104,8 +113,8 @@ class _Buffer:
     def __init__(self) -> None:
         self.data = bytearray()
 
-    def append(self, _status: int, data: bytes) -> None:
-        self.data += data
+    def append(self, _status: int, pieces: list[bytes]) -> None:
+        self.data += b"".join(pieces)
         if len(self.data) > MAX_BUFFER_BYTES:
             raise ResponseTooLargeError
 
@@ -113,19 +122,29 @@ class _Buffer:
 class _ResponseParser(_Buffer):
     """Splits a response into chunks. `data` is an incomplete event or a JSON document."""
 
-    def __init__(self, on_chunk: Callable[[Chunk], None], is_text_completion: bool = False) -> None:
+    def __init__(
+        self,
+        on_chunk: Callable[[Chunk], None],
+        is_text_completion: bool = False,
+        accept_run: Callable[[list[bytes]], bool] | None = None,
+    ) -> None:
         super().__init__()
         self._is_text_completion = is_text_completion
         self.is_finished = self.is_stream = self.has_usage = self._has_output = False
         self._on_chunk = on_chunk
+        self._accept_run = accept_run
 
-    def parse(self, status: int, data: bytes) -> None:
+    def parse(self, status: int, pieces: list[bytes]) -> bool:
+        """Return whether the stream is complete, even if the server does not end its response."""
+        if self._has_output and not self.data and self._accept_run and self._accept_run(pieces):
+            return False
+        data = b"".join(pieces)
         if not (self.is_stream or self.data) and status == 200:
             data = data.lstrip()
             self.is_stream = data[:1] not in (b"", b"{")
         if not self.is_stream or b"\n" not in data:
-            self.append(status, data)
-            return
+            self.append(status, [data])
+            return False
         if self.data:
             data = bytes(self.data) + data
         lines = data.split(b"\n")
@@ -134,10 +153,11 @@ class _ResponseParser(_Buffer):
             if not line.startswith(b"data:"):
                 continue
             if line[5:14].strip() == b"[DONE]":
-                raise _StreamEndedError
+                return True
             self._deliver_chunk(chunk := _decode_chunk(line[5:]))
             if self.is_finished and chunk.usage is not None and not chunk.choices:
-                raise _StreamEndedError
+                return True
+        return False
 
     def parse_document(self) -> None:
         """Deliver an unstreamed response, which has ended."""
@@ -186,7 +206,7 @@ class ServerClient:
         try:
             async with asyncio.timeout(timeout_s):
                 head = await self.pool.send_request(
-                    path, buffer.append, body, is_idempotent=keeps_alive
+                    path, buffer.append, [body], is_idempotent=keeps_alive
                 )
         except TimeoutError as error:
             raise ServerError(f"{path} did not answer within {timeout_s:g} s") from error
@@ -198,23 +218,28 @@ class ServerClient:
 
     async def stream_completion(
         self,
-        body: bytes,
+        body: bytes | Sequence[Buffer],
         on_chunk: Callable[[Chunk], None],
         headers: dict[str, str] | None = None,
         is_text_completion: bool = False,
+        polled: PolledResponse | None = None,
     ) -> None:
         """Pass each chunk to `on_chunk`, and return at the end of a complete response."""
-        parser = _ResponseParser(on_chunk, is_text_completion)
+        accept_run = polled.accept_run if polled else None
+        parser = _ResponseParser(on_chunk, is_text_completion, accept_run)
         path = "/v1/completions" if is_text_completion else "/v1/chat/completions"
         try:
             head = await self.pool.send_request(
-                path, parser.parse, body, headers, is_idempotent=False
+                path,
+                parser.parse,
+                [body] if isinstance(body, bytes) else body,
+                headers,
+                is_idempotent=False,
+                on_connection=polled.set_connection if polled else None,
             )
             if head.status != 200:
                 raise _build_status_error(head, parser.data)
             parser.parse_document()
-        except _StreamEndedError:
-            pass
         except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
             part = "an event of the stream" if parser.is_stream else "the response"
             raise ServerError(f"{part} is not valid: {error}") from error

@@ -1,31 +1,41 @@
-"""HTTP/1.1 connections that pass each piece of a response to a callback.
+"""One HTTP/1.1 connection, which passes the body of each read to a callback.
 
-A server sends one chunk per token. Chunks are the adapter's largest cost (journal/real-servers.md),
-and a general HTTP client would also wake a task for each of them.
+A server sends one chunk per token, and a wakeup for each would be the host's largest cost. The
+connection therefore owns its socket, which a timer can read instead (journal/stream-reads.md).
 """
 
 import asyncio
+import errno
+import os
 import socket
 import ssl
-from collections.abc import Callable
-from typing import NamedTuple, cast
-from urllib.parse import urlsplit
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
 
 import httptools
 
-CONNECT_TIMEOUT_S = 3.0
-IDLE_TIMEOUT_S = 2.0
-"""Far below the servers' keep-alive timeout of 5 s, so that no request races with it."""
-KEEPALIVE_OPTIONS = (
+from plas.engine.adapter.tls import TlsChannel
+
+SOCKET_OPTIONS = (
+    (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
     (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
     (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10),
     (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10),
     (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 12),
 )
 """A half-open connection is reset after 10 s of silence, and an unanswered one ends after 130 s."""
+CONNECT_TIMEOUT_S = 3.0
+READ_BYTES = 64 * 1024
+POLLED_LOW_WATER_BYTES = 32 * 1024
+"""Under this `SO_RCVLOWAT`, a token does not wake the event loop, but the end of the input does."""
+MAX_SEND_BUFFER_COUNT = os.sysconf("SC_IOV_MAX")
 
-BodyHandler = Callable[[int, bytes], None]
-"""Takes the status and the next piece of the body. An exception in it ends the request."""
+Buffer = bytes | memoryview
+BodyHandler = Callable[[int, list[bytes]], bool | None]
+"""Takes the status and the pieces of the body in one read.
+
+It ends the request with an exception, or by returning true if the rest of the body is not needed.
+"""
 
 
 class ResponseHead(NamedTuple):
@@ -37,50 +47,95 @@ class ResponseHead(NamedTuple):
 class ConnectError(OSError):
     """No connection was established, so the server has not received the request."""
 
+    @classmethod
+    def from_cause(cls, cause: OSError) -> "ConnectError":
+        error = cls(f"cannot connect: {str(cause) or f'timeout after {CONNECT_TIMEOUT_S:g} s'}")
+        error.__cause__ = cause
+        return error
+
 
 class UnterminatedBodyError(ConnectionError):
     """A chunked response with status 200 ended without its last, empty chunk."""
 
 
-class _Connection(asyncio.Protocol):
-    transport: asyncio.Transport
-    idle_timer: asyncio.TimerHandle
-
-    def __init__(self) -> None:
-        self._parser: httptools.HttpResponseParser | None = httptools.HttpResponseParser(self)
-        self.status, self._is_chunked, self._retry_after = 0, False, b""
+class Connection:
+    def __init__(self, family: int, address: Any, tls: TlsChannel | None) -> None:
+        """Raises `OSError`."""
+        self._loop = asyncio.get_running_loop()
+        self._socket = socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+        self._descriptor = self._socket.fileno()
+        for option in SOCKET_OPTIONS:
+            self._socket.setsockopt(*option)
+        if (code := self._socket.connect_ex(address)) not in (0, errno.EINPROGRESS):
+            self._socket.close()
+            raise OSError(code, os.strerror(code))
+        self.tls = tls
+        self._pieces: list[bytes] = []
+        self.on_body = self._pieces.append  # The parser calls this without a Python frame.
+        self._parser = httptools.HttpResponseParser(self)
+        self.status, self._retry_after = 0, b""
+        self.is_closed = self._is_established = self._is_reading = self._is_writing = False
+        self._is_chunked = self._is_complete = self._keeps_alive = False
+        self._request: Sequence[Buffer] = ()
+        """It waits for the end of the TLS handshake."""
+        self._unsent: Sequence[Buffer] = ()
+        self._connect_timer: asyncio.TimerHandle | None = None
         self._handle_body: BodyHandler | None = None
         self._response: asyncio.Future[ResponseHead] | None = None
 
     def send_request(
-        self, request: tuple[bytes, bytes], handler: BodyHandler
+        self, request: Sequence[Buffer], handle_body: BodyHandler, connect_deadline: float
     ) -> asyncio.Future[ResponseHead]:
-        self.status, self._is_chunked, self._retry_after = 0, False, b""
-        self._handle_body = handler
-        self._response = asyncio.get_running_loop().create_future()
-        self.transport.writelines(request)
-        return self._response
+        """The future raises `OSError`, or the exception of `handle_body`."""
+        self.status, self._retry_after, self._is_chunked, self._is_complete = 0, b"", False, False
+        self._handle_body = handle_body
+        self._response = response = self._loop.create_future()
+        if self.tls is None:
+            self._send(request)
+        else:
+            self._request = request
+            self._send_encrypted(self.tls, b"")
+        if not (self._is_established or self.is_closed):
+            self._connect_timer = self._loop.call_at(connect_deadline, self._fail, TimeoutError())
+        return response
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self.transport = cast(asyncio.Transport, transport)
+    def start_polling(self) -> None:
+        """From now on, only calls of `read` deliver a slow response before its connection ends."""
+        if not self.is_closed:
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, POLLED_LOW_WATER_BYTES)
 
-    def connection_lost(self, error: Exception | None) -> None:
-        self._parser = None  # The parser refers to this object.
-        message = "the server closed the connection"
-        if self._is_chunked and self.status == 200:
-            self._end_response(UnterminatedBodyError(message))
-        else:  # The caller detects other truncated bodies by their content.
-            is_delimited_by_close = error is None and self.status >= 200
-            self._end_response(None if is_delimited_by_close else ConnectionError(message))
-
-    def data_received(self, data: bytes) -> None:
-        if self._parser is None or self._response is None or self._response.done():
-            self.transport.abort()
-            return
+    def read(self) -> None:
+        """Handle what has arrived, if anything."""
         try:
-            self._parser.feed_data(data)
-        except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
-            self._end_response(ConnectionError(f"the response is not valid HTTP: {error}"))
+            data = os.read(self._descriptor, READ_BYTES)
+            is_last = not data
+            if (tls := self.tls) is not None and data:
+                if self._request:
+                    self._send_encrypted(tls, data)
+                    return
+                data, is_last = tls.decrypt(data), tls.is_closed
+        except BlockingIOError:
+            return
+        except OSError as error:
+            self._fail(error)
+            return
+        if data:
+            self._parse_response(data)
+        if is_last:
+            self._fail(None)
+
+    def close(self) -> None:
+        if self.is_closed:
+            return
+        self.is_closed, self._response, self._handle_body = True, None, None
+        self._cancel_connect_timer()
+        if self._is_reading:
+            self._loop.remove_reader(self._descriptor)
+        if self._is_writing:
+            self._loop.remove_writer(self._descriptor)
+        self._socket.close()
+        self._descriptor = -1
+        del self._parser  # It refers to this object.
 
     def on_header(self, name: bytes, value: bytes) -> None:
         name = name.lower()
@@ -89,22 +144,97 @@ class _Connection(asyncio.Protocol):
             self._retry_after = value
 
     def on_headers_complete(self) -> None:
-        assert self._parser is not None
-        self.status = self._parser.get_status_code()
-
-    def on_body(self, body: bytes) -> None:
-        if self._handle_body is not None:
-            try:
-                self._handle_body(self.status, body)
-            except Exception as error:
-                self._end_response(error)
+        if not self._is_complete:
+            self.status = self._parser.get_status_code()
 
     def on_message_complete(self) -> None:
-        assert self._parser is not None
-        if self.status >= 200:
+        self._is_complete = self.status >= 200
+        self._keeps_alive = self.status == 200 and self._parser.should_keep_alive()
+
+    def _parse_response(self, data: bytes) -> None:
+        if self._handle_body is None or self._response is None or self._response.done():
+            self.close()
+            return
+        pieces, failure = self._pieces, None
+        try:
+            self._parser.feed_data(data)
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
+            failure = ConnectionError(f"the response is not valid HTTP: {error}")
+        if pieces:
+            try:
+                if self._handle_body(self.status, pieces):
+                    self._end_response(None)
+                    self.close()
+            except Exception as error:
+                self._end_response(error)
+            pieces.clear()
+        if self._is_complete:
             self._end_response(None)
-            if not self._parser.should_keep_alive() or self.status != 200:
-                self.transport.abort()
+            if failure or self._unsent or not self._keeps_alive:
+                self.close()
+        elif failure:
+            self._end_response(failure)
+
+    def _send_encrypted(self, tls: TlsChannel, received: bytes) -> None:
+        """Continue the handshake, and send the request once that is complete."""
+        try:
+            if is_ready := tls.continue_handshake(received):
+                tls.tls.write(b"".join(self._request))
+        except ssl.SSLError as error:
+            self._fail(error)
+            return
+        if is_ready:
+            self._request = ()
+        self._send([*self._unsent, tls.take_output()])
+
+    def _send_unsent(self) -> None:
+        self._send(self._unsent)
+
+    def _send(self, buffers: Sequence[Buffer]) -> None:
+        """A socket that is still connecting accepts nothing, like a full one."""
+        if len(buffers) > MAX_SEND_BUFFER_COUNT:
+            buffers = [b"".join(buffers)]
+        sent_bytes = 0
+        try:
+            sent_bytes = self._socket.sendmsg(buffers)
+        except BlockingIOError:
+            pass
+        except OSError as error:
+            if self._is_established:  # A server can reject a request without reading all of it.
+                self.read()
+            self._fail(error)
+            return
+        if sent_bytes and not self._request:
+            self._is_established = True
+            self._cancel_connect_timer()
+        if sent_bytes and not self._is_reading:
+            self._is_reading = True
+            self._loop.add_reader(self._descriptor, self.read)
+        is_blocked = sent_bytes < sum(map(len, buffers))
+        self._unsent = _skip_bytes(buffers, sent_bytes) if is_blocked else ()
+        if is_blocked and not self._is_writing:
+            self._loop.add_writer(self._descriptor, self._send_unsent)
+        elif self._is_writing and not is_blocked:
+            self._loop.remove_writer(self._descriptor)
+        self._is_writing = is_blocked
+
+    def _cancel_connect_timer(self) -> None:
+        if self._connect_timer is not None:
+            self._connect_timer.cancel()
+            self._connect_timer = None
+
+    def _fail(self, cause: OSError | None) -> None:
+        """End the connection. Without a `cause`, the server has closed it in order."""
+        message = "the server closed the connection"
+        error: OSError | None = ConnectionError(message)
+        if not self._is_established:
+            error = ConnectError.from_cause(cause or ConnectionError(message))
+        elif self._is_chunked and self.status == 200:
+            error = UnterminatedBodyError(message)
+        elif cause is None and self.status >= 200:
+            error = None  # The caller detects other truncated bodies by their content.
+        self._end_response(error)
+        self.close()
 
     def _end_response(self, error: Exception | None) -> None:
         response, self._response, self._handle_body = self._response, None, None
@@ -116,106 +246,9 @@ class _Connection(asyncio.Protocol):
             response.set_exception(error)
 
 
-class ConnectionPool:
-    """The connections to the server at `url`, whose path is a prefix of each request's path."""
-
-    def __init__(self, url: str, headers: dict[str, str]) -> None:
-        parts = urlsplit(url)
-        self._ssl_context = ssl.create_default_context() if parts.scheme == "https" else None
-        self.hostname = parts.hostname or ""
-        self._port = parts.port or (443 if self._ssl_context else 80)
-        self._path_prefix = parts.path
-        self._headers = _format_headers({"Host": parts.netloc, **headers})
-        self._idle: dict[_Connection, None] = {}
-
-    async def send_request(
-        self,
-        path: str,
-        handle_body: BodyHandler,
-        body: bytes = b"",
-        headers: dict[str, str] | None = None,
-        *,
-        is_idempotent: bool,
-    ) -> ResponseHead:
-        """POST the JSON `body`, or GET if it is empty. Raises `OSError`.
-
-        A server can close an idle connection at any time, and it is then unknown whether it has
-        received the request. Only a request that can be repeated therefore reuses a connection.
-        """
-        head = f"{'POST' if body else 'GET'} {self._path_prefix}{path} HTTP/1.1\r\n{self._headers}"
-        if body:
-            head += f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n"
-        if headers:
-            head += _format_headers(headers)
-        if not is_idempotent:
-            head += "Connection: close\r\n"
-        request = (f"{head}\r\n".encode(), body)
-        if is_idempotent and (connection := self._take_idle_connection()) is not None:
-            try:
-                return await self._exchange(connection, request, handle_body, keeps_alive=True)
-            except ConnectionError:
-                if connection.status:
-                    raise
-        connection = await self._connect()
-        return await self._exchange(connection, request, handle_body, keeps_alive=is_idempotent)
-
-    def close(self) -> None:
-        for connection in list(self._idle):
-            self._close_connection(connection)
-
-    async def _exchange(
-        self,
-        connection: _Connection,
-        request: tuple[bytes, bytes],
-        handle_body: BodyHandler,
-        *,
-        keeps_alive: bool,
-    ) -> ResponseHead:
-        try:
-            head = await connection.send_request(request, handle_body)
-        except BaseException:
-            connection.transport.abort()
-            raise
-        if not keeps_alive:
-            connection.transport.abort()
-            return head
-        self._idle[connection] = None
-        connection.idle_timer = asyncio.get_running_loop().call_later(
-            IDLE_TIMEOUT_S, self._close_connection, connection
-        )
-        return head
-
-    def _take_idle_connection(self) -> _Connection | None:
-        while self._idle:
-            connection, _ = self._idle.popitem()
-            connection.idle_timer.cancel()
-            if not connection.transport.is_closing():
-                return connection
-        return None
-
-    async def _connect(self) -> _Connection:
-        try:
-            async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                _, connection = await asyncio.get_running_loop().create_connection(
-                    _Connection, self.hostname, self._port, ssl=self._ssl_context
-                )
-            if connection.transport.is_closing():
-                raise ConnectionError("the server closed the connection")
-            for option in KEEPALIVE_OPTIONS:
-                connection.transport.get_extra_info("socket").setsockopt(*option)
-        except OSError as error:
-            cause = str(error) or f"timeout after {CONNECT_TIMEOUT_S:g} s"
-            raise ConnectError(f"cannot connect: {cause}") from error
-        return connection
-
-    def _close_connection(self, connection: _Connection) -> None:
-        del self._idle[connection]
-        connection.idle_timer.cancel()
-        connection.transport.abort()
-
-
-def _format_headers(headers: dict[str, str]) -> str:
-    """Return the header lines, without values that are empty or could end a line."""
-    return "".join(
-        f"{name}: {value}\r\n" for name, value in headers.items() if value and value.isprintable()
-    )
+def _skip_bytes(buffers: Sequence[Buffer], byte_count: int) -> list[Buffer]:
+    for index, buffer in enumerate(buffers):
+        if byte_count < len(buffer):
+            return [memoryview(buffer)[byte_count:], *buffers[index + 1 :]]
+        byte_count -= len(buffer)
+    return []

@@ -59,13 +59,16 @@ class Server(Protocol):
         """Answer with `accept_conversation` or `end_attempt`."""
 
     def send_request(self, dispatch: Dispatch, request: Request) -> None:
-        """Answer with any number of `accept_chunk`, then `complete_request` or `fail_request`."""
+        """Answer with `accept_chunk` or `accept_run`, then `complete_request` or `fail_request`."""
 
     def count_prompt(self, command: CountPrompt) -> None:
         """Append a `PromptCounted` to the engine's reports."""
 
     def cancel_operation(self, attempt_id: int) -> None:
-        """Stop the attempt's operation, if it has one, and send no more answers for it."""
+        """Stop the attempt's operation, if it has one, and send no more answers for it.
+
+        Unlike other methods, this first passes on the output that has arrived but is unread.
+        """
 
 
 def _get_rank(attempt: Attempt) -> tuple[int, float]:
@@ -99,6 +102,8 @@ class ServerEngine:
         self._is_generic = info.kind == "generic"
         self._attempts: dict[int, Attempt] = {}
         self._waiting: dict[int, Attempt] = {}
+        self._unstreamed: dict[int, Attempt] = {}
+        """The streaming attempts with chunks that no report has followed."""
         self._suspended_ids: set[int] = set()
         self.is_suspended = self.is_suspected = self._is_backing_off = False
         self.backs_off_until = -math.inf
@@ -149,7 +154,9 @@ class ServerEngine:
         attempt = request.attempt
         completion = attempt.output.completion
         earlier_tokens, had_output = completion.token_count, completion.has_output
-        completion.add_chunk(chunk)
+        attempt.output.add_chunk(chunk)
+        if attempt.is_streaming and had_output:
+            self._unstreamed[attempt_id] = attempt
         # The known servers send their first chunk at the first token, even if a parser holds that.
         is_start = request.first_step is None and bool(chunk.choices) and not self._is_generic
         if completion.token_count > earlier_tokens or is_start:
@@ -167,6 +174,15 @@ class ServerEngine:
         if can_send := bool(self._waiting) and completion.finish_reason is None:
             self.next_event_at = now
         return attempt.is_streaming or can_send
+
+    def accept_run(self, request: OpenRequest, events: list[bytes], now: float) -> bool:
+        """Return whether `events` are a run, which then needs no `accept_chunk`."""
+        attempt = request.attempt
+        if not attempt.output.add_run(events, self.reports):
+            return False
+        attempt.record_progress(now)
+        self.requests.record_tokens(request, now)
+        return True
 
     def accept_kv_events(self, events: list[KvEvent] | None, now: float) -> None:
         """`events` is None if some have been lost."""
@@ -266,12 +282,11 @@ class ServerEngine:
         self._report_status(is_due=is_review_due)
 
     def report_progress(self, now: float, min_interval_s: float, streaming_only: bool) -> None:
-        for attempt in self._attempts.values():
-            if (
-                (attempt.is_streaming or not streaming_only)
-                and now - attempt.reported_at >= min_interval_s
-                and attempt.has_unreported_output()
-            ):
+        if self._unstreamed:
+            self.reports += [attempt.build_progress(now) for attempt in self._unstreamed.values()]
+            self._unstreamed.clear()
+        for attempt in () if streaming_only else self._attempts.values():
+            if now - attempt.reported_at >= min_interval_s and attempt.has_unreported_output():
                 self.reports.append(attempt.build_progress(now))
 
     def snapshot_attempts(self, now: float) -> list[Progress]:
@@ -393,6 +408,7 @@ class ServerEngine:
     def _settle_request(self, request: OpenRequest, extent: WorkExtent, now: float) -> None:
         elapsed_us = math.ceil((now - request.sent_at) * max(self.spec.speed, 1.0) * 1e6)
         request.attempt.settle_request(extent, elapsed_us)
+        self._unstreamed.pop(request.attempt.dispatch.attempt_id, None)
 
     def _close_request(self, request: OpenRequest, extent: WorkExtent, now: float) -> None:
         """End an incomplete request."""

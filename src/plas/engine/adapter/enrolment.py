@@ -13,10 +13,12 @@ import msgspec
 from plas.engine.adapter.chunks import Chunk
 from plas.engine.adapter.client import (
     MAX_BUFFER_BYTES,
+    PolledResponse,
     ResponseTooLargeError,
     ServerClient,
     ServerError,
 )
+from plas.engine.adapter.connection import Connection
 from plas.engine.adapter.conversation import (
     AssembledPrompt,
     InvalidPromptError,
@@ -92,6 +94,8 @@ class Enrolment:
             host, self.engine, client, info=info, model=model, stall_timeout_s=stall_timeout_s
         )
         self._tasks: dict[int, asyncio.Task[None]] = {}
+        self._polled: dict[int, Connection] = {}
+        """By attempt ID, the streams that have had their first output."""
         self._count_tasks: set[asyncio.Task[None]] = set()
         self._busy_counts: Counter[int] = Counter()
         self._task_group = asyncio.TaskGroup()
@@ -147,6 +151,8 @@ class Enrolment:
 
     def cancel_operation(self, attempt_id: int) -> None:
         self._busy_counts.pop(attempt_id, None)
+        if (connection := self._polled.pop(attempt_id, None)) is not None:
+            connection.read()
         if (task := self._tasks.pop(attempt_id, None)) is not None:
             task.cancel()
 
@@ -297,15 +303,23 @@ class Enrolment:
         engine, attempt_id, task = self.engine, dispatch.attempt_id, asyncio.current_task()
         get_time, sampling = self._host.clock.get_time, dispatch.sampling
         prefill = find_repeated_prefill(request, self._info)
+        open_request = engine.requests.by_attempt[attempt_id]
+        completion = open_request.attempt.output.completion
+        polled = PolledResponse(lambda events: engine.accept_run(open_request, events, get_time()))
 
         def deliver_chunk(chunk: Chunk) -> None:
             if prefill:
                 chunk.remove_message_prefix(prefill)
             # A cancelled request stays open until its task runs again.
-            is_current = self._tasks.get(attempt_id) is task
-            if is_current and sampling.returns_token_data:
+            if self._tasks.get(attempt_id) is not task:
+                return
+            if sampling.returns_token_data:
                 self._collect_tokens(attempt_id, chunk, sampling.is_text_completion)
-            if is_current and engine.accept_chunk(attempt_id, chunk, get_time()):
+            had_output = completion.has_output
+            needs_update = engine.accept_chunk(attempt_id, chunk, get_time())
+            if not had_output and completion.has_output and not completion.finish_reason:
+                self._start_polling(attempt_id, polled)
+            if needs_update:
                 self._host.update_engine(engine, engine.advance)
 
         salt = self._get_tenant_salt(dispatch)
@@ -313,12 +327,28 @@ class Enrolment:
         body = encode_request(request, self._info, salt)
         try:
             await self._client.stream_completion(
-                body, deliver_chunk, headers, sampling.is_text_completion
+                body, deliver_chunk, headers, sampling.is_text_completion, polled
             )
         finally:
+            self._polled.pop(attempt_id, None)
             # An unstreamed response is delivered in this task, which can have cancelled itself.
             if self._tasks.get(attempt_id) is not task:
                 raise asyncio.CancelledError
+
+    def _start_polling(self, attempt_id: int, response: PolledResponse) -> None:
+        if response.connection is not None:
+            response.connection.start_polling()
+            self._polled[attempt_id] = response.connection
+            self._host.polls.add_poll(self.engine.spec.engine, self._read_streams)
+
+    def _read_streams(self) -> bool:
+        if not self._polled:
+            return False
+        for connection in self._polled.values():
+            connection.read()
+        report = partial(self.engine.report_progress, min_interval_s=0.0, streaming_only=True)
+        self._host.update_engine(self.engine, report)
+        return True
 
     def _collect_tokens(self, attempt_id: int, chunk: Chunk, is_text_completion: bool) -> None:
         tokens = self.engine.requests.by_attempt[attempt_id].attempt.output.tokens

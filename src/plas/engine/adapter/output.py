@@ -5,7 +5,8 @@ from collections.abc import Iterator
 import msgspec
 from xxhash import xxh3_64_hexdigest
 
-from plas.engine.adapter.chunks import Completion
+from plas.engine.adapter.chunks import Chunk, Completion
+from plas.engine.adapter.runs import Run, find_run
 from plas.engine.adapter.token_collector import TokenCollector
 from plas.protocol.chat import AnswerDetails, ToolCall, is_json
 from plas.protocol.engines import (
@@ -13,7 +14,9 @@ from plas.protocol.engines import (
     REFUSAL_CHANNEL,
     TEXT_CHANNEL,
     Dispatch,
+    EngineReport,
     OutputDelta,
+    Preview,
 )
 from plas.protocol.token_data import encode_token_data
 from plas.protocol.tool_call_ids import shorten_server_id
@@ -32,9 +35,32 @@ class Output:
         self.tokens = TokenCollector() if dispatch.sampling.returns_token_data else None
         self._dispatch = dispatch
         self._streamed_lengths: dict[int, int] = {}
+        self._run: Run | None = None
+
+    def add_chunk(self, chunk: Chunk) -> None:
+        self._run = None
+        self.completion.add_chunk(chunk)
+
+    def add_run(self, events: list[bytes], reports: list[EngineReport]) -> bool:
+        """Return whether `events` continue the latest delta, and have been added.
+
+        They are previewed in `reports` if all earlier text of their channel has been streamed.
+        """
+        if (run := self._run) is None:
+            if self.tokens is not None or (run := find_run(self.completion)) is None:
+                return False
+            self._run = run
+        if (addition := run.add_events(events)) is None:
+            return False
+        (offset, text), channel = addition, run.channel
+        if self._streamed_lengths.get(channel) == offset:
+            self._streamed_lengths[channel] = offset + len(text)
+            token_count = self.completion.token_count
+            reports.append(Preview(self._dispatch.attempt_id, channel, offset, text, token_count))
+        return True
 
     def discard_completion(self) -> None:
-        self.completion = Completion()
+        self.completion, self._run = Completion(), None
         self.tokens = self.tokens and TokenCollector()
         self.rewind_deltas()
 

@@ -13,6 +13,7 @@ from plas.engine.host.attachments import Attachments
 from plas.engine.host.cell_links import CellLinks
 from plas.engine.host.group import EngineGroup
 from plas.engine.host.ledger import LEDGER_INTERVAL_S, Ledger
+from plas.engine.host.poll_timer import PollTimer
 from plas.engine.host.prompt_cache import PromptCache
 from plas.engine.interface import Engine, ShareableEngine, SuspectableEngine
 from plas.protocol.calls import AnyReply, GetPrompt, Prompt
@@ -65,6 +66,7 @@ class EngineHost:
         self.prompts = PromptCache(config.limits.host_prompt_bytes)
         self.clock = ModelClock(config.time_scale)
         self._alarm = Alarm(self.clock, self._advance_groups, FLUSH_INTERVAL_S)
+        self.polls = PollTimer(lambda: self._advance_groups(self.clock.get_time()))
         self._links = CellLinks(config, cell, self._handle_message, self._handle_owner_change)
         self._attachments = Attachments(name, cell, self._create_group)
         self._groups: dict[ShardAddress, EngineGroup] = {}
@@ -92,6 +94,7 @@ class EngineHost:
                 task.cancel()
             await asyncio.wait(tasks)
             self._alarm.cancel()
+            self.polls.cancel()
             self._write_ledger(self.clock.get_time())
             self._groups.clear()
             if self._ledger is not None:
@@ -306,7 +309,8 @@ class EngineHost:
         self._links.own_directory.set_host_summary(summary)
 
     def _schedule_flush(self) -> None:
-        self._alarm.bring_forward(self.clock.get_time())
+        if not self.polls.is_imminent():  # That frame takes the reports.
+            self._alarm.bring_forward(self.clock.get_time())
 
     def _advance_groups(self, now: float) -> None:
         groups = self._groups.values()

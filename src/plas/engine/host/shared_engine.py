@@ -15,12 +15,15 @@ from plas.protocol.engines import (
     Finished,
     Grant,
     LoadContext,
+    Preview,
     Progress,
     ReturnCalls,
     SetService,
     Stream,
     Work,
 )
+
+_ATTEMPT_REPORT_TYPES = (Preview, Work)
 
 
 class SharedEngine:
@@ -68,7 +71,7 @@ class SharedEngine:
     def route_reports(self) -> None:
         """Pass each report about an attempt to its group, and any other report to all groups."""
         for report in self.engine.reports:
-            if not isinstance(report, Work):
+            if not isinstance(report, _ATTEMPT_REPORT_TYPES):
                 for view in self.views.values():
                     view.reports.append(report)
             elif (owner := self.views_by_attempt.get(report.attempt_id)) is not None:

@@ -17,7 +17,7 @@ from plas.protocol.calls import (
     TextDelta,
     Wait,
 )
-from plas.protocol.engines import TEXT_CHANNEL, OutputDelta
+from plas.protocol.engines import TEXT_CHANNEL, OutputDelta, Preview
 from plas.protocol.moves import Redirect
 from plas.scheduler.core.abandoned import AbandonedCalls, Abandonment
 from plas.scheduler.core.call_views import describe_open_call
@@ -104,6 +104,12 @@ class Waiters:
         for waiter in call.streams:
             waiter.previewed_id = attempt_id
             self._send_delta(waiter, delta)
+
+    def relay_preview(self, call: OpenCall, preview: Preview) -> None:
+        for waiter in call.streams:
+            waiter.previewed_id = preview.attempt_id
+            delta = TextDelta(waiter.request_id, preview.offset, preview.text, preview.channel)
+            self._commits.add_preview(waiter, delta)
 
     def fail_streams(self, streams: list[Waiter], now: float) -> None:
         """End `streams`, whose previews the result of their call would contradict."""

@@ -1,0 +1,181 @@
+"""Decoding a read at once gives the same answer, counts and previews as decoding each event."""
+
+import itertools
+import json
+from collections import defaultdict
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from plas.engine.adapter.client import ServerError, _ResponseParser
+from plas.protocol.engines import (
+    REASONING_CHANNEL,
+    TEXT_CHANNEL,
+    Abort,
+    Preview,
+    Progress,
+    Stream,
+)
+from tests.engine.server_harness import Harness
+
+TOKENS = st.sampled_from(
+    ["a", " b", "\n", '"', "\\", "é", "😀", "data:", "\ndata: {}\n\n", "}", ""]
+)
+NULL_FIELDS = dict.fromkeys(["role", "content", "reasoning_content", "tool_calls"])
+"""SGLang sends these in every delta."""
+DONE_EVENT = b"data: [DONE]\n\n"
+
+
+def build_event(delta, token_count, finish_reason=None, separator=b"\n\n"):
+    chunk = {"model": "m", "choices": [{"delta": delta, "finish_reason": finish_reason}]}
+    if token_count is not None:
+        chunk["usage"] = {"prompt_tokens": 9, "completion_tokens": token_count}
+    return b"data: " + json.dumps(chunk, ensure_ascii=False).encode() + separator
+
+
+def build_fragment(index, arguments, **function):
+    return {"tool_calls": [{"index": index, "function": {"arguments": arguments, **function}}]}
+
+
+@st.composite
+def draw_streams(draw):
+    """Return the events of a response, and its text by channel."""
+    deltas, texts, tool_count = [{"role": "assistant", "content": ""}], defaultdict(str), 0
+    kinds = ["content", "reasoning", "reasoning_content", "both", "new_tool", "earlier_tool"]
+    for kind in draw(st.lists(st.sampled_from(kinds), min_size=1, max_size=4)):
+        channel = TEXT_CHANNEL if kind == "content" else REASONING_CHANNEL
+        if kind.endswith("tool"):
+            is_new = kind == "new_tool" or not tool_count
+            channel = tool_count if is_new else draw(st.integers(0, tool_count - 1))
+            if is_new:
+                deltas.append(build_fragment(channel, "", name="run"))
+                deltas[-1]["tool_calls"][0]["id"] = f"call_{channel}"
+                tool_count += 1
+        for token in ["x", *draw(st.lists(TOKENS, max_size=8))]:
+            texts[channel] += token
+            fields = ["reasoning", "reasoning_content"] if kind == "both" else [kind]
+            is_tool = channel >= 0
+            deltas.append(
+                build_fragment(channel, token) if is_tool else dict.fromkeys(fields, token)
+            )
+    null_fields = draw(st.sampled_from([{}, NULL_FIELDS]))
+    step = draw(st.sampled_from([None, 1, 3]))
+    separator = draw(st.sampled_from([b"\n\n", b"\r\n\r\n"]))
+    events = [
+        build_event(null_fields | delta, step and step * index, separator=separator)
+        for index, delta in enumerate(deltas)
+    ]
+    events.append(build_event({}, step and step * len(deltas), "stop", separator))
+    for index in draw(st.lists(st.integers(1, len(events)), max_size=1)):
+        events.insert(index, b": keep-alive\n\n")
+    return [*events, DONE_EVENT], texts
+
+
+def split_sequence(sequence, offsets):
+    offsets = sorted({0, len(sequence), *(offset % len(sequence) for offset in offsets)})
+    return [sequence[start:end] for start, end in itertools.pairwise(offsets)]
+
+
+class StreamReader:
+    """Passes reads to an engine as an enrolment does, and assembles its previews."""
+
+    def __init__(self, decodes_runs=True, is_streaming=True):
+        self.harness = harness = Harness()
+        harness.dispatch_call(0, is_streaming=is_streaming)
+        self.engine = engine = harness.engine
+        self.request = engine.requests.by_attempt[0]
+        self.parser = _ResponseParser(
+            lambda chunk: engine.accept_chunk(0, chunk, harness.now),
+            accept_run=lambda events: (
+                decodes_runs and engine.accept_run(self.request, events, harness.now)
+            ),
+        )
+
+    def read(self, pieces):
+        self.harness.now += 0.1
+        has_ended = self.parser.parse(200, pieces)
+        self.engine.report_progress(self.harness.now, 0.0, streaming_only=True)
+        return has_ended
+
+    def assemble_previews(self):
+        texts = defaultdict(str)
+        for report in self.engine.reports:
+            deltas = report.deltas or () if isinstance(report, Progress) else ()
+            for delta in [report] if isinstance(report, Preview) else deltas:
+                assert delta.offset == len(texts[delta.channel])
+                texts[delta.channel] += delta.text
+        return texts
+
+
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(
+    draw_streams(),
+    st.lists(st.integers(0, 10_000), max_size=4),
+    st.lists(st.integers(0, 10_000), max_size=2),
+    st.lists(st.integers(0, 100), min_size=4, max_size=30),
+)
+def test_answer_is_that_of_the_server_for_any_split(stream, cuts, merges, read_offsets):
+    events, expected_texts = stream
+    boundaries = list(itertools.accumulate(map(len, events)))
+    kept_boundaries = set(boundaries) - {boundaries[index % len(events)] for index in merges}
+    pieces = split_sequence(b"".join(events), [*kept_boundaries, *cuts])
+    reader, reference = StreamReader(), StreamReader(decodes_runs=False)
+    for read in split_sequence(pieces, read_offsets):
+        has_ended = reader.read(read)
+        assert has_ended == reference.read(read)
+        assert reader.request.received_at == reference.request.received_at
+        assert reader.request.attempt.build_work(0.0).service_us == (
+            reference.request.attempt.build_work(0.0).service_us
+        )
+        assert reader.assemble_previews() == reference.assemble_previews()
+        if has_ended:
+            break
+    for item in (reader, reference):
+        item.engine.complete_request(0, item.harness.now)
+    assert reader.assemble_previews() == expected_texts
+    result = reader.harness.get_result(0)
+    assert result == reference.harness.get_result(0)
+    texts = {TEXT_CHANNEL: result.text, REASONING_CHANNEL: result.reasoning}
+    for index, tool_call in enumerate(json.loads(result.tool_calls or b"[]")):
+        texts[index] = tool_call["function"]["arguments"]
+    assert {channel: text for channel, text in texts.items() if text} == expected_texts
+
+
+@pytest.mark.parametrize("has_usage", [True, False])
+@pytest.mark.parametrize("null_fields", [{}, NULL_FIELDS])
+@pytest.mark.parametrize("field", ["content", "reasoning", "reasoning_content", "arguments"])
+def test_run_is_one_preview_and_a_cancellation_counts_its_tokens(field, null_fields, has_usage):
+    reader = StreamReader()
+    is_tool = field == "arguments"
+    deltas = [build_fragment(0, token) if is_tool else {field: token} for token in "abcde"]
+    if is_tool:
+        deltas[0] = build_fragment(0, "a", name="run")
+    events = [
+        build_event(null_fields | delta, count if has_usage else None)
+        for count, delta in enumerate(deltas, 1)
+    ]
+    reader.read(events[:2])
+    reader.read(events[2:])
+    [preview] = reader.harness.list_reports(Preview)
+    assert (preview.offset, preview.text, preview.output_tokens) == (2, "cde", 5)
+    reader.engine.handle_command(Abort(0, 0), reader.harness.now)
+    assert reader.harness.get_result(0).decode_tokens == 5
+
+
+def test_run_is_previewed_only_once_a_client_reads_it():
+    reader = StreamReader(is_streaming=False)
+    events = [build_event({"content": token}, count) for count, token in enumerate("abc", 1)]
+    reader.read(events[:1])
+    reader.read(events[1:2])
+    assert not reader.assemble_previews()
+    reader.engine.handle_command(Stream(0, 0), reader.harness.now)
+    reader.read(events[2:])
+    assert reader.assemble_previews() == {TEXT_CHANNEL: "abc"}
+
+
+def test_error_in_an_event_with_text_ends_the_request():
+    reader = StreamReader()
+    reader.read([build_event({"content": "a"}, 1)])
+    with pytest.raises(ServerError, match="cause"):
+        reader.read([build_event({"content": "b"}, 2).replace(b"{", b'{"error":"cause",', 1)])
