@@ -45,7 +45,7 @@ groups:
           summary: Cell {{ $labels.cell }} lacks {{ $value }} of its engines; see `plas status`.
 
       - alert: PlasOverloaded
-        expr: max by (cell, reason) (rate(plas_rejections_total{reason!~"tenant_.*_limit"}[1m])) > 0
+        expr: max by (cell, reason) (rate(plas_rejections_total{reason!~"tenant_.*_limit|batch_capacity"}[1m])) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -13,6 +13,7 @@ import yaml
 from kubernetes_validate import validate
 
 from plas.cli.node_config import load_node_config
+from plas.protocol.settings import TenantSettings
 from plas.store.postgres.replication import get_members
 from tests.operations.helpers import DEPLOY_DIRECTORY
 
@@ -26,6 +27,7 @@ VALUES = {
         "servers": {"selector": "app in (a, b)", "namespace": "gpu", "apiKeySecretName": "key"},
         "auth": {"apiKeys": {'quoted"key': "tenant #1"}, "operatorKeys": ["operator"]},
         "settings": 'retention_s = 604800\n[tenants."tenant #1"]\nweight = 3',
+        "tenants": {"rl.team": {"service_class": "batch", "tokens_per_minute": 5_000_000}},
         "tls": {"secretName": "certificate"},
         "engine": {"arguments": ["--server-model=large"]},
     },
@@ -76,6 +78,8 @@ def test_objects_are_valid_and_match_the_configuration(values, tmp_path):
         validate(item, KUBERNETES_VERSION, strict=True)
     config = load_node_config(write_config(objects, tmp_path), 0)
     assert len(config.cells) == values.get("cellCount", 1)
+    for name, settings in values.get("tenants", {}).items():
+        assert config.tenants[name] == TenantSettings(**settings)
     assert config.secret and config.auth.api_keys and config.auth.operator_keys
     for job in select_objects(objects, "Job").values():
         parse_arguments(job)

@@ -18,7 +18,11 @@ auth:
   apiKeys: {}
   operatorKeys: []
 
-# Further TOML of the configuration file, such as retention_s, [models] and [tenants].
+# By name, the keys of the configuration file's [tenants.NAME], such as
+# {evaluation: {service_class: batch, weight: 2}}.
+tenants: {}
+
+# Further TOML of the configuration file, such as retention_s and [models].
 settings: ""
 
 tls:

@@ -84,6 +84,8 @@ class Submitted(CallEvent):
     """Includes the parent."""
     model: str = ""
     """The requested name, which can be an alias."""
+    is_batch: bool = False
+    """Whether the program is in the batch class, and so can wait for its admission."""
 
 
 class Pending(CallEvent):

@@ -67,6 +67,8 @@ def run(arguments: argparse.Namespace) -> int:
     else:
         engines = best.describe_engines()
         print(f"Engines needed for a p99 slowdown of at most {max_slowdown:g}: {engines}")
+        if best.batch and best.batch.unfinished_count:
+            print(f"That fleet leaves {best.batch.unfinished_count:,} batch programs unfinished.")
     if arguments.report:
         report = {
             "engine_count": best.engine_count if best else None,

@@ -103,6 +103,11 @@ def format_status(url: str, status: dict[str, Any]) -> str:
         "Programs  {live_program_count:,} live\n"
         "Calls     {running_call_count:,} on engines, {waiting_call_count:,} waiting"
     ).format(url=url, bound=f"{math.ceil(bound_s):,} s" if bound_s else "none", **status)
+    if any(status.get("batch", {}).values()):
+        summary += (
+            "\nBatch     {live_program_count:,} live programs with {open_call_count:,} open calls, "
+            "{queued_program_count:,} waiting for admission"
+        ).format_map(status["batch"])
     if len(models := list_served_models(status)) > 1:
         line_format = (
             "\nModel     {name}: {engine_count:,} engines, {running_call_count:,} calls on "

@@ -11,6 +11,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from plas.gateway.admission_waits import AdmissionWaits
 from plas.gateway.cells import CellLinks
 from plas.gateway.errors import convert_error
 from plas.gateway.http.exchange import HttpError, convert_exception
@@ -45,6 +46,7 @@ class Owners:
         self.slot_maps = SlotMapCache(config.build_initial_map(), self._apply_slot_map)
         self._moves: dict[Move, asyncio.Task[MoveOutcome]] = {}
         self._timers = TimerWheel(self._check_deadlines)
+        self._admission_waits = AdmissionWaits(self._end_admission_wait)
         self.cells = CellLinks(config, cell, self.slot_maps, self._receive, self._resend_all, role)
         self._tenant_usages: defaultdict[str, Usage] = defaultdict(Usage)
         self._model_usages: defaultdict[str, Usage] = defaultdict(Usage)
@@ -149,10 +151,11 @@ class Owners:
             self.cancel(operation)
 
     def end_long_polls(self) -> None:
-        """Answer every request that has a `wait_s` as if that time had passed."""
+        """Answer every request with a `wait_s`, or that waits for admission, as at its timeout."""
         for operation in list(self.cells.iterate_operations()):
             if operation.wait_deadline < math.inf:
                 self._stop_waiting(operation)
+        self._admission_waits.drain()
 
     def _check_capacity(
         self, cell_usage: Usage, tenant_usage: Usage | None, request_count: int, body_bytes: int
@@ -325,7 +328,15 @@ class Owners:
         operation.wait_deadline = math.inf
         request = operation.request
         wait = False if type(request) is calls.GetResults else Wait.NONE
-        self._resend(operation, replace(request, wait=wait))
+        request = replace(request, wait=wait)
+        if type(request) is Submit:
+            request.waits_for_admission = False
+            self._admission_waits.discard(operation)
+        self._resend(operation, request)
+
+    def _end_admission_wait(self, operation: Operation) -> None:
+        """Only the shard can reject the program, because it can have admitted it meanwhile."""
+        self._resend(operation, replace(operation.request, waits_for_admission=False))
 
     def _remove(self, operation: Operation) -> None:
         queue = operation.queue
@@ -337,6 +348,7 @@ class Owners:
         if operation.model_usage is not None:
             operation.model_usage.request_count -= 1
         operation.timer_slot.discard(operation)
+        self._admission_waits.discard(operation)
         if operation.buffered_bytes:
             self._release_buffer(operation)
 
@@ -371,6 +383,9 @@ class Owners:
                 operation.handle_progress(reply)
             elif type(reply) is calls.Admitted:
                 self._confirm_call(operation, reply)
+            elif type(reply) is calls.AdmissionPending:
+                operation.unconfirmed_since = None
+                self._admission_waits.add(operation, self.settings)
             elif type(reply) is calls.PromptNeeded:
                 self._supply_prompt(operation)
             elif type(reply) is calls.Error:
@@ -389,6 +404,7 @@ class Owners:
         operation.unconfirmed_since = None
         request = operation.request
         if type(request) is Submit:
+            self._admission_waits.discard(operation)
             # The call is durable, so a resend needs only its ID.
             operation.request = calls.GetCall(
                 request.request_id,

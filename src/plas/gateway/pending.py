@@ -74,6 +74,10 @@ class Operation(ABC):
     def has_started_response(self) -> bool:
         return False
 
+    def get_admission_timeout_s(self) -> float | None:
+        """Return the rest of a batch program's wait for admission, or None for `wait_deadline`."""
+        return None
+
     def encode_whole_prompt(self) -> bytes | None:
         """Return a `SupplyPrompt.content`, or None if the request does not have the prompt."""
         return None

@@ -531,6 +531,9 @@ class Counters(msgspec.Struct, gc=False):
     decode_tokens: int = 0
     service_us: int = 0
     commits: int = 0
+    batch_programs_admitted: int = 0
+    batch_calls_completed: int = 0
+    batch_service_us: int = 0
 
 
 ProgramRequest = (

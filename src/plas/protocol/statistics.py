@@ -5,7 +5,7 @@ None of it is durable, and none of it contains prompt or output text.
 
 import math
 from bisect import bisect_left
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Literal, Self, TypeVar
 
 import msgspec
@@ -27,6 +27,8 @@ MAX_TRACKED_TENANTS = 1024
 """Clients choose their tenants if authentication is off, so each table of tenants has a limit."""
 OTHER_TENANTS = ""
 """The key under which a table sums the tenants beyond `MAX_TRACKED_TENANTS`."""
+BATCH_REASON = "batch_capacity"
+"""The reason of each rejection of a batch program for load."""
 
 ShardState = Literal["serving", "overloaded", "no_engines", "store_unavailable"]
 
@@ -52,6 +54,11 @@ def is_quota(reason: str) -> bool:
     return reason.startswith("tenant_") and reason.endswith("_limit")
 
 
+def is_overload(reason: str) -> bool:
+    """Return whether a rejection shows that the fleet lacks capacity for interactive programs."""
+    return reason != BATCH_REASON and not is_quota(reason)
+
+
 class Histogram(msgspec.Struct, array_like=True, gc=False):
     bounds: tuple[float, ...]
     counts: list[int]
@@ -68,7 +75,7 @@ class Histogram(msgspec.Struct, array_like=True, gc=False):
 
 
 class Histograms(msgspec.Struct, gc=False):
-    """Distributions since the shard's last takeover. Durations are in wall seconds."""
+    """Distributions since the shard's last takeover, without batch programs, in wall seconds."""
 
     queue_wait: Histogram
     time_to_first_token: Histogram
@@ -115,6 +122,9 @@ class TenantStats(msgspec.Struct, gc=False):
     waiting_call_count: int = 0
     service_us: int = 0
     admitted_program_count: int = 0
+    batch_service_us: int = 0
+    queued_program_count: int = 0
+    """Its batch programs that wait for admission."""
 
     def add(self, other: Self) -> None:
         self.live_program_count += other.live_program_count
@@ -122,6 +132,8 @@ class TenantStats(msgspec.Struct, gc=False):
         self.waiting_call_count += other.waiting_call_count
         self.service_us += other.service_us
         self.admitted_program_count += other.admitted_program_count
+        self.batch_service_us += other.batch_service_us
+        self.queued_program_count += other.queued_program_count
 
 
 class TenantRejections(msgspec.Struct, gc=False):
@@ -184,6 +196,21 @@ class ProgramSummary(msgspec.Struct, gc=False):
     service_us: int
 
 
+class BatchLoad(msgspec.Struct, gc=False):
+    """The batch programs of a shard, or of several."""
+
+    queued_program_count: int = 0
+    """New programs that wait for admission."""
+    live_program_count: int = 0
+    open_call_count: int = 0
+    service_rate: float = 0.0
+    """Their part of `ShardLoad.service_rate`."""
+
+    @classmethod
+    def sum_loads(cls, loads: Iterable["BatchLoad"]) -> Self:
+        return cls(*map(sum, zip(*map(msgspec.structs.astuple, loads), strict=True)))
+
+
 class ShardLoad(msgspec.Struct, gc=False):
     """Whether a shard can serve now, and how much of its capacity is in use."""
 
@@ -198,6 +225,7 @@ class ShardLoad(msgspec.Struct, gc=False):
     """Seconds of service per wall second in that time. It exceeds `mean_capacity` if the shard uses
     more than its fraction of a shared engine."""
     desired_engine_count: float = 0.0
+    batch: BatchLoad = msgspec.field(default_factory=BatchLoad)
     history_s: float = math.inf
     """Wall seconds since the last takeover or resize. A longer window lacks data."""
     rejection_counts: dict[str, int] = {}

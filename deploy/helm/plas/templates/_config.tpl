@@ -7,6 +7,13 @@ secret = {{ toJson .credentials.secret }}
 shard_count = 1
 initial_cell_count = 1
 {{ $values.settings }}
+{{- range $tenant, $settings := $values.tenants }}
+
+[tenants.{{ toJson $tenant }}]
+{{- range $key, $value := $settings }}
+{{ toJson $key }} = {{ toJson $value }}
+{{- end }}
+{{- end }}
 
 [auth]
 operator_keys = {{ $values.auth.operatorKeys | default (list (get .credentials "operator-key")) | toJson }}

@@ -30,6 +30,8 @@ from plas.runtime.config import ConfigError
 
 LEDGER_INTERVAL_S = 1.0
 """A ledger line can be written this many wall seconds after the work that it records."""
+MAX_ADMISSION_WAIT_S = 280.0
+"""The most wall seconds for which a gateway holds a batch program's request before an answer."""
 
 
 class LedgerLine(msgspec.Struct, gc=False):
@@ -131,6 +133,15 @@ class ProgramLog(msgspec.Struct, gc=False):
         if call is None:
             call = self.calls[call_id] = CallLog(call_id)
         return call
+
+    def find_latest_admission(self, submitted_at: float) -> float:
+        """Return when a call that was sent at `submitted_at` no longer awaited admission."""
+        calls = self.calls.values()
+        if not any(item.is_batch for call in calls for item in call.submissions):
+            return submitted_at
+        times = [item.at for call in calls for item in (*call.pendings[:1], *call.results[:1])]
+        times += (item.samples[0].at for call in calls for item in call.attempts)
+        return max(submitted_at, min([*times, submitted_at + MAX_ADMISSION_WAIT_S]))
 
 
 class Violation(msgspec.Struct):

@@ -49,6 +49,8 @@ def _find_runnable_time(program: ProgramLog, call: CallLog) -> float | None:
         if not call.pendings:
             return None
         runnable_at = call.pendings[0].at
+    elif not call.get_dependencies():
+        runnable_at = program.find_latest_admission(runnable_at)
     for dependency in call.get_dependencies():
         final_at = program.calls.get(dependency, CallLog(dependency)).get_acknowledged_at()
         if final_at is None:

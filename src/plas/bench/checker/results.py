@@ -47,13 +47,14 @@ def check_order(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:
         yield build_violation("P2", program, "", f"sequence numbers have gaps: {known}")
 
 
-def _is_dropped_before_abandonment(evidence: Evidence, call: CallLog) -> bool:
+def _is_dropped_before_abandonment(evidence: Evidence, program: ProgramLog, call: CallLog) -> bool:
     """Return whether nothing shows an admission, although the client waited beyond the target."""
     start, end = call.submissions[-1].at if call.submissions else 0.0, call.abandoned_at
     if end is None or call.pendings or call.streams or call.attempts:
         return False
     if evidence.has_ledger and call.is_abandoned():
         return False  # It can still be waiting, which the checks of P5 judge.
+    start = min(program.find_latest_admission(start), end)
     wait_s = (end - start - evidence.measure_outage_s(start, end)) * evidence.bounds.time_scale
     return wait_s > evidence.bounds.progress_bound_s
 
@@ -72,7 +73,7 @@ def check_admission(evidence: Evidence, program: ProgramLog) -> Iterator[Violati
     for call in program.calls.values():
         message = None
         last_failure = call.failures[-1] if call.failures else None
-        is_dropped = _is_dropped_before_abandonment(evidence, call)
+        is_dropped = _is_dropped_before_abandonment(evidence, program, call)
         if is_dropped and call.is_abandoned():
             reason = "the call was either dropped or still running; pass --ledger or --url"
             yield build_violation("evidence", program, call.call_id, reason)

@@ -79,7 +79,8 @@ class Session(abc.ABC):
     ) -> Answer:
         key = (self.program.tenant, self.program_id, call.call_id)
         parents = () if call.parent in (None, *call.depends_on) else (str(call.parent),)
-        history.write(Submitted(time.time(), *key, call.depends_on + parents, call.model or ""))
+        fields = (call.depends_on + parents, call.model or "", self.program.is_batch)
+        history.write(Submitted(time.time(), *key, *fields))
         try:
             answer = await self.send_call(call, messages)
         except ApiError as error:

@@ -6,7 +6,7 @@ import msgspec
 
 from plas.bench.comparison.plots import Series, render_plot
 from plas.bench.outcomes import ProgramOutcome
-from plas.bench.report import build_report
+from plas.bench.report import BatchScore, build_report
 from plas.bench.report_text import format_engine_counts, format_number, format_table
 from plas.bench.simulator.settings import SimulationSettings
 
@@ -26,6 +26,8 @@ class FleetScore(msgspec.Struct):
     mean_completion_s: float | None = None
     rejected_share: float | None = None
     unfinished_count: int | None = None
+    batch: BatchScore | None = None
+    """Batch programs get what the fleet has to spare, and do not count toward the target."""
 
     def describe_engines(self) -> str:
         counts = self.model_engine_counts
@@ -55,6 +57,7 @@ def score_fleet(
         mean_completion_s=report.mean_completion_s,
         rejected_share=report.refused_share,
         unfinished_count=report.unfinished_count,
+        batch=report.batch,
     )
 
 
@@ -76,15 +79,19 @@ def format_scores(scores: list[FleetScore]) -> str:
             "Unfinished",
         ]
     ]
+    has_batch = any(score.batch for score in scores)
+    rows[0] += ["Batch mean completion, s", "Batch unfinished"] * has_batch
     for score in scores:
         row = [score.describe_engines(), str(score.shard_count), format_number(score.load)]
         if score.is_stopped_early:
-            rows.append([*row, "over the target", "-", "-", "-", "-"])
-            continue
-        rejected_percent = 100 * (score.rejected_share or 0.0)
-        values = (score.p99_slowdown, score.all_p99_slowdown, score.mean_completion_s)
-        row += map(format_number, (*values, rejected_percent))
-        rows.append([*row, str(score.unfinished_count)])
+            row.append("over the target")
+        else:
+            rejected_percent = 100 * (score.rejected_share or 0.0)
+            values = (score.p99_slowdown, score.all_p99_slowdown, score.mean_completion_s)
+            row += (*map(format_number, (*values, rejected_percent)), str(score.unfinished_count))
+        if score.batch:
+            row += (format_number(score.batch.mean_completion_s), str(score.batch.unfinished_count))
+        rows.append(row + ["-"] * (len(rows[0]) - len(row)))
     return format_table(rows)
 
 

@@ -38,7 +38,7 @@ SHARD_SIZES_PER_ROUND = 2
 
 class Demand(msgspec.Struct):
     service_rate: float
-    """The engines that the service with a perfect cache keeps busy, on average."""
+    """The mean engines that interactive programs keep busy with a perfect cache, if any exist."""
     model_service_rates: dict[str, float]
     call_count: int
     scored_short_count: int
@@ -46,15 +46,19 @@ class Demand(msgspec.Struct):
 
 def measure_demand(path: Path, settings: SimulationSettings) -> Demand:
     alone_s, arrivals_s, call_count, short_count = [], [], 0, 0
-    service = ModelService(settings)
+    service, batch_service = ModelService(settings), ModelService(settings)
     for program in read_workload(path):
-        alone_s.append(service.add_program(program).alone_s)
+        alone_s.append(
+            (batch_service if program.is_batch else service).add_program(program).alone_s
+        )
         arrivals_s.append(program.arrival_s)
         call_count += len(program.calls)
-        is_short = len(program.calls) <= SHORT_PROGRAM_MAX_CALLS
+        is_short = len(program.calls) <= SHORT_PROGRAM_MAX_CALLS and not program.is_batch
         short_count += is_short and settings.scoring.contains(program.arrival_s)
     duration_s = max(arrivals_s[-1] - arrivals_s[0], statistics.fmean(alone_s))
-    rates = {model: total_s / duration_s for model, total_s in service.compute_totals_s().items()}
+    totals_s, batch_totals_s = service.compute_totals_s(), batch_service.compute_totals_s()
+    totals_s = dict.fromkeys(batch_totals_s, 0.0) | totals_s if totals_s else batch_totals_s
+    rates = {model: total_s / duration_s for model, total_s in totals_s.items()}
     return Demand(sum(rates.values()), rates, call_count, short_count)
 
 

@@ -64,6 +64,7 @@ def _initialize_worker(done_call_count: "Synchronized[int]") -> None:
 def _count_slow_programs(outcomes: list[ProgramOutcome], trial: Trial, now: float) -> int:
     return sum(
         (item.finish_s or now) - item.arrival_s > trial.max_slowdown * item.alone_s
+        and not item.is_batch
         and item.call_count <= SHORT_PROGRAM_MAX_CALLS
         and trial.settings.scoring.contains(item.arrival_s)
         for item in outcomes

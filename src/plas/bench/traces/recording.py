@@ -135,4 +135,5 @@ def convert_recording(recorded_calls: Iterable[RecordedCall]) -> Iterator[Worklo
             prefix=tuple(parts),
             calls=_convert_calls(calls, f"p{number}", tuple(parts), len(models) > 1),
             session=sessions[number],
+            service_class="batch" if calls[0].is_batch else "interactive",
         )

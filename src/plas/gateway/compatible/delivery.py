@@ -113,9 +113,17 @@ class Completion(Operation):
     def has_started_response(self) -> bool:
         return self._exchange.status != 0
 
+    def get_admission_timeout_s(self) -> float:
+        return self._exchange.started_at + self._choose_admission_timeout_s() - time.monotonic()
+
     def handle_disconnect(self) -> None:
         self._cancel_timer()
         self._gateway.owners.cancel(self)
+
+    def _choose_admission_timeout_s(self) -> float:
+        """The response also needs the call's whole output, which gets the other half."""
+        timeout_s = self._exchange.get_client_timeout_s()
+        return min((timeout_s if timeout_s > 0 else FETCH_TIMEOUT_S) / 2, REDIRECT_AFTER_S)
 
     def _choose_start_timeout_s(self) -> float | None:
         """Return the time from the request to the first `_end_silence`, or None for never."""
@@ -175,6 +183,9 @@ class StreamedCompletion(Completion):
             self._exchange.end_stream(self._renderer.render_stream_error(error))
         else:
             super().handle_error(error)
+
+    def _choose_admission_timeout_s(self) -> float:
+        return self._choose_start_timeout_s()
 
     def _choose_start_timeout_s(self) -> float:
         """A client whose timeout is unknown gets no longer silence than between keep-alives."""

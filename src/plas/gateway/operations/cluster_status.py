@@ -29,6 +29,7 @@ from plas.gateway.operations.shard_states import (
 from plas.protocol.calls import GetStats, ShardStats
 from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.slots import CellEntry, SlotMap
+from plas.protocol.statistics import BatchLoad
 from plas.runtime.health import UNAVAILABLE_STATES
 
 MAX_PROMPT_TOKENS = 2**31 - 1
@@ -102,6 +103,8 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     waiting_call_count: int
     running_call_count: int
     waiter_count: int
+    batch: BatchLoad
+    """The counts above include the admitted ones of these programs."""
     shards: list[ShardStatus]
     """For operators only, like the following fields."""
     missing_engines: dict[str, int]
@@ -182,6 +185,7 @@ def build_cluster_status(
         waiting_call_count=sum(shard.waiting_call_count for shard in shards),
         running_call_count=sum(shard.running_call_count for shard in shards),
         waiter_count=sum(shard.waiter_count for shard in shards),
+        batch=BatchLoad.sum_loads(stats.load.batch for stats in answers),
         shards=shards if is_operator else [],
         missing_engines=dict(missing_engines) if is_operator else {},
         missing_servers=merge_missing_servers(answers) if is_operator else {},

@@ -52,6 +52,8 @@ class Sample(msgspec.Struct, gc=False, kw_only=True):
     """Whether the rates and the increases can lack a part."""
     has_partial_utilization: bool
     utilization: float | None
+    batch_utilization: float | None
+    queued_program_count: int | None
     engine_count: int | None
     desired_engine_count: int | None
     running_call_count: int | None
@@ -99,6 +101,8 @@ def build_sample(
         or lacks_history(shards, max((item.elapsed_s or 0.0 for item in increases), default=0.0)),
         has_partial_utilization=summary.has_partial_utilization,
         utilization=summary.utilization and round(summary.utilization, 3),
+        batch_utilization=summary.batch_utilization and round(summary.batch_utilization, 3),
+        queued_program_count=summary.queued_program_count,
         engine_count=summary.engine_count,
         desired_engine_count=summary.desired_engine_count,
         running_call_count=summary.running_call_count,

@@ -66,6 +66,22 @@ SHARD_GAUGES: ShardMetrics = {
         f"Service over capacity in the last {LOAD_WINDOW_S} s",
         lambda stats: compute_utilization([stats]) or 0.0,
     ),
+    "batch_utilization_ratio": (
+        "The batch programs' part of plas_utilization_ratio",
+        lambda stats: compute_utilization([stats], is_batch=True) or 0.0,
+    ),
+    "batch_queued_programs": (
+        "Batch programs that wait for admission",
+        lambda stats: stats.load.batch.queued_program_count,
+    ),
+    "batch_live_programs": (
+        "Batch programs in scheduler memory",
+        lambda stats: stats.load.batch.live_program_count,
+    ),
+    "batch_open_calls": (
+        "Waiting and running calls of batch programs",
+        lambda stats: stats.load.batch.open_call_count,
+    ),
 }
 SHARD_COUNTERS: ShardMetrics = {
     "service_seconds": (
@@ -89,6 +105,11 @@ MODEL_GAUGES = {
     "waiting_calls": ("The model's open calls on no engine", "waiting_call_count"),
     "running_calls": ("The model's calls that are bound to an engine", "running_call_count"),
     "utilization_ratio": ("The model's service over its capacity", "utilization"),
+    "batch_utilization_ratio": ("The model's batch service over its capacity", "batch_utilization"),
+    "batch_queued_programs": (
+        "The model's programs that wait for admission",
+        "queued_program_count",
+    ),
 }
 """The description of each metric, and its field of `Summary`."""
 STORE_GAUGES = {

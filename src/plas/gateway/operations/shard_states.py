@@ -41,6 +41,10 @@ class Summary(msgspec.Struct, kw_only=True):
     """None while any shard is unreachable: a partial sum would make an autoscaler scale in."""
     utilization: float | None
     has_partial_utilization: bool
+    batch_utilization: float | None
+    """The batch programs' part of `utilization`."""
+    queued_program_count: int | None
+    """Batch programs that wait for admission."""
     live_program_count: int | None
     running_call_count: int | None
     waiting_call_count: int | None
@@ -108,10 +112,12 @@ def count_serving_engines(answers: Iterable[ShardStats]) -> int:
     )
 
 
-def compute_utilization(answers: list[ShardStats]) -> float | None:
+def compute_utilization(answers: list[ShardStats], is_batch: bool = False) -> float | None:
     """The result is at most 1, because a report can include work from before the window."""
     capacity = sum(stats.load.mean_capacity for stats in answers)
-    service_rate = sum(stats.load.service_rate for stats in answers)
+    service_rate = sum(
+        (stats.load.batch if is_batch else stats.load).service_rate for stats in answers
+    )
     return min(1.0, service_rate / capacity) if capacity else None
 
 
@@ -143,6 +149,8 @@ def summarize_shards(shards: list[ObservedShard]) -> Summary:
         unresponsive_engine_count=count_unresponsive_engines(answers).total(),
         desired_engine_count=None if states["unreachable"] else desired_count,
         utilization=compute_utilization(answers),
+        batch_utilization=compute_utilization(answers, is_batch=True),
+        queued_program_count=sum_known(stats.load.batch.queued_program_count for stats in answers),
         has_partial_utilization=lacks_history(shards, LOAD_WINDOW_S),
         live_program_count=sum_known(stats.live_program_count for stats in answers),
         running_call_count=sum_known(stats.running_call_count for stats in answers),

@@ -145,6 +145,7 @@ def summarize_tenants(
         | {
             "tenant": tenant,
             "weight": settings.get(tenant, TenantSettings()).weight,
+            "service_class": settings.get(tenant, TenantSettings()).service_class,
             "service_share": totals[tenant].service_us / total_service_us,
             "rejections": rejections[tenant],
         }

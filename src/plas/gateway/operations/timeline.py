@@ -141,6 +141,7 @@ async def build_timeline(gateway: Gateway, tenant: str | None, program_id: str) 
         "tenant": tenant,
         "other_tenants": other_tenants,
         "status": state.status,
+        "service_class": "batch" if state.is_batch else "interactive",
         "is_complete": state.status != "active" and not state.open_calls,
         "call_count": state.call_count,
         "service_us": state.service_us,

@@ -5,7 +5,9 @@ from plas.protocol.calls import Submit, Wait
 from plas.protocol.routing import split_program_key
 from plas.protocol.segments import count_tokens, find_context_overflow
 from plas.protocol.settings import Limits
+from plas.protocol.statistics import BATCH_REASON, is_quota
 from plas.scheduler.core import model_selection, submission
+from plas.scheduler.core.admission_queue import AdmissionQueue
 from plas.scheduler.core.aliases import Aliases, AliasTarget
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.lifecycle import Lifecycle
@@ -25,6 +27,7 @@ NO_ENGINES_RETRY_AFTER_S = 1.0
 REJECTION_CAUSES = {
     "no_engines": "no engine can serve now",
     "tenant_share": "the fleet is overloaded and the tenant is above its share",
+    BATCH_REASON: "the fleet has no spare capacity for batch programs",
     "tenant_program_limit": "the tenant is at its limit on concurrent programs",
     "tenant_token_limit": "the tenant is at its limit on tokens per minute",
 }
@@ -46,6 +49,7 @@ class Admission:
         self._limits = limits
         self._pools = pools
         self._pool_admission = PoolAdmission(pools)
+        self.queue = AdmissionQueue(pools, self._pool_admission, commits, statistics.time_scale)
         self._commits = commits
         self._programs = programs
         self._lifecycle = lifecycle
@@ -79,7 +83,10 @@ class Admission:
         return self._aliases.find(request.tenant, request.alias)
 
     def admit_call(self, program: Program, request: Submit, waiter: Waiter, now: float) -> None:
-        """Open the call of `request`, or raise `RequestError` and at most renew the program."""
+        """Open the call of `request`, or raise `RequestError` and at most renew the program.
+
+        A new batch program can join the admission queue instead.
+        """
         if request.requires_program and not (program.call_count or program.is_deleted):
             raise RequestError("program_not_found", f"program {program.program_id!r} is unknown")
         if error := submission.find_program_error(program, request, self._limits):
@@ -91,7 +98,8 @@ class Admission:
         if not program.call_count:
             settings = self._pools.get_tenant_settings(program.tenant)
             program.is_batch = request.is_batch or settings.service_class == "batch"
-            self._admit_program(program, pool, now)
+            if not self._admit_program(program, pool, request, waiter, now):
+                return
             self._aliases.discard_session(program)
         else:
             self._admit_further_call(call, pool, now)
@@ -163,22 +171,47 @@ class Admission:
             call.known_prompt_tokens = min(parent_tokens + new_tokens, limit_tokens - 1)
         return call
 
-    def _admit_program(self, program: Program, pool: ModelPool, now: float) -> None:
-        statistics = self._statistics
-        is_retry = statistics.was_rejected(program)
+    def _admit_program(
+        self, program: Program, pool: ModelPool, request: Submit, waiter: Waiter, now: float
+    ) -> bool:
+        """Return false if the program waits in the queue. A rejection raises `RequestError`."""
+        can_wait = program.is_batch and request.waits_for_admission
+        waited_s = self.queue.claim_reservation(program, pool, now)
+        if waited_s is None:
+            is_behind = can_wait and self.queue.has_tenant(pool, program.tenant)
+            if not is_behind and (outcome := self._find_rejection(program, pool, now)):
+                if not can_wait:
+                    raise self._reject_program(program, *outcome, now)
+                is_behind = True
+            if is_behind:
+                self.queue.add_request(program, pool, waiter.peer, waiter.request_id, now)
+                return False
+        self.queue.release_program(program)
+        self._statistics.record_admission(program, pool.statistics, now)
+        program.rejected_s = max(program.rejected_s, waited_s or 0.0)
+        return True
+
+    def _find_rejection(
+        self, program: Program, pool: ModelPool, now: float
+    ) -> tuple[ModelPool, tuple[str, float]] | None:
+        """Return the pool that rejects the program, the reason and the delay, or else admit it."""
         if not pool.expects_service(now):
-            reason, retry_after_s = "no_engines", NO_ENGINES_RETRY_AFTER_S * statistics.time_scale
-        elif outcome := self._pool_admission.admit_program(program, pool, is_retry, now):
-            pool, (reason, retry_after_s) = outcome
-        else:
-            statistics.record_admission(program, pool.statistics, now)
-            return
+            return pool, ("no_engines", NO_ENGINES_RETRY_AFTER_S * self._statistics.time_scale)
+        is_retry = self._statistics.was_rejected(program)
+        return self._pool_admission.admit_program(program, pool, is_retry, now)
+
+    def _reject_program(
+        self, program: Program, pool: ModelPool, rejection: tuple[str, float], now: float
+    ) -> RequestError:
+        statistics, (reason, retry_after_s) = self._statistics, rejection
+        if program.is_batch and reason != "no_engines" and not is_quota(reason):
+            reason = BATCH_REASON
         statistics.record_rejection(program, pool.statistics, pool.model, reason, now)
         cause = REJECTION_CAUSES.get(reason, "the fleet is overloaded")
         if len(self._pools.list_served()) > 1:
             cause += f" in the model {pool.model!r}"
         message = f"{cause}, so program {program.program_id!r} was not admitted"
-        raise RequestError("program_rejected", message, retry_after_s)
+        return RequestError("program_rejected", message, retry_after_s)
 
     def _admit_further_call(self, call: OpenCall, pool: ModelPool, now: float) -> None:
         program, prompt_tokens = call.program, call.prompt_tokens or call.known_prompt_tokens

@@ -8,7 +8,7 @@ from itertools import islice
 import msgspec
 
 from plas.protocol.slots import Assignment, SlotMap
-from plas.protocol.statistics import SLOWDOWN_WINDOW_S, Histogram, ProgramRejections, is_quota
+from plas.protocol.statistics import SLOWDOWN_WINDOW_S, Histogram, ProgramRejections, is_overload
 from plas.scheduler.core.call_recorder import CallRecorder
 from plas.scheduler.core.rejection_log import MAX_REJECTED_PROGRAMS, RejectionLog
 from plas.scheduler.core.state import Program
@@ -134,7 +134,7 @@ class Statistics:
             _, evicted = self._rejected_programs.popitem(last=False)
             self._complete_since = max(self._complete_since, evicted.rejected_at)
         rejected = self._rejected_programs[key] = _RejectedProgram(rejections, now)
-        if not is_quota(rejections.reason):
+        if is_overload(rejections.reason):
             rejected.set_interval(pool.get_interval())
 
     def record_commit_end(self, now: float) -> None:

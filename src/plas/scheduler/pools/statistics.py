@@ -15,7 +15,7 @@ from plas.protocol.statistics import (
     Histogram,
     TenantStats,
     get_tenant_entry,
-    is_quota,
+    is_overload,
     round_slowdown,
 )
 from plas.scheduler.core.rejection_log import MAX_REJECTED_PROGRAMS, RejectionLog
@@ -37,7 +37,8 @@ class Interval(msgspec.Struct):
 
     started_at: float
     initial_service_us: int
-    """`Counters.service_us` at `started_at`."""
+    initial_batch_service_us: int = 0
+    """Those of `Counters` at `started_at`."""
     capacity_s: float = 0.0
     """The service that the pool's engines could have given."""
     tenants: dict[str, TenantStats] = {}
@@ -110,7 +111,9 @@ class PoolStatistics:
         self._intervals[-1].capacity_s += total_speed * (now - self._ticked_at)
         self._ticked_at = now
         if now - self._intervals[-1].started_at >= INTERVAL_S * self.time_scale:
-            self._intervals.append(Interval(now, self._counters.service_us))
+            self._intervals.append(
+                Interval(now, self._counters.service_us, self._counters.batch_service_us)
+            )
 
     def list_intervals(self, window_s: float, now: float) -> list[Interval]:
         """Return the intervals that started in the last `window_s` wall seconds, or the latest."""
@@ -118,20 +121,22 @@ class PoolStatistics:
         intervals = [interval for interval in self._intervals if interval.started_at >= start]
         return intervals or [self._intervals[-1]]
 
-    def measure_rates(self, now: float) -> tuple[float, float]:
-        """Return the mean capacity and service of `LOAD_WINDOW_S`, in seconds per wall second."""
+    def measure_rates(self, now: float) -> tuple[float, float, float]:
+        """Return the capacity, service and batch service of `LOAD_WINDOW_S`, per wall second."""
         intervals = self.list_intervals(LOAD_WINDOW_S, now)
         if (duration_s := (self._ticked_at - intervals[0].started_at) / self.time_scale) <= 0:
-            return 0.0, 0.0
+            return 0.0, 0.0, 0.0
         service_s = (self._counters.service_us - intervals[0].initial_service_us) / 1e6
-        return sum(item.capacity_s for item in intervals) / duration_s, service_s / duration_s
+        batch_s = (self._counters.batch_service_us - intervals[0].initial_batch_service_us) / 1e6
+        capacity_s = sum(item.capacity_s for item in intervals)
+        return capacity_s / duration_s, service_s / duration_s, batch_s / duration_s
 
     def record_rejection(self, program: Program, reason: str, is_first: bool, now: float) -> None:
         self._counters.programs_rejected += 1
         self.rejection_counts[reason] += 1
         self.rejected_program_count += is_first
         self.rejection_log.add_request(program, reason, is_first, now / self.time_scale)
-        if not is_quota(reason):
+        if is_overload(reason):
             self._intervals[-1].overload_counts[reason] += 1
 
     def get_interval(self) -> Interval:
@@ -139,9 +144,16 @@ class PoolStatistics:
 
     def record_admission(self, program: Program) -> None:
         self._counters.programs_admitted += 1
+        self._counters.batch_programs_admitted += program.is_batch
         self._intervals[-1].get_tenant(program.tenant).admitted_program_count += 1
 
     def record_completion(self, call: OpenCall, result: Call, report: Finished, now: float) -> None:
+        tenant = self._intervals[-1].get_tenant(call.program.tenant)
+        tenant.service_us += report.service_us
+        if result.is_batch:
+            tenant.batch_service_us += report.service_us
+            self._counters.batch_calls_completed += 1
+            return
         time_scale = self.time_scale
         latency_s = now - call.runnable_at
         self.call_latency.observe(latency_s / time_scale)
@@ -150,13 +162,12 @@ class PoolStatistics:
         if report.first_token_s is not None:
             first_token_s = max(0.0, latency_s - report.engine_s) + report.first_token_s
             self.time_to_first_token.observe(first_token_s / time_scale)
-        self._intervals[-1].get_tenant(call.program.tenant).service_us += report.service_us
         self.mean_call_s += 0.01 * (max(report.engine_s - report.queue_s, 0.01) - self.mean_call_s)
 
     def record_program_end(self, program: Program) -> None:
         """Count the slowdown of a program that has finished or left memory while idle."""
         slowdown = estimate_slowdown(program)
-        if slowdown is None:
+        if slowdown is None or program.is_batch:
             return
         group = get_size_group(program)
         self.program_slowdowns[group].observe(slowdown)

@@ -151,8 +151,8 @@ class _Scope:
         return ShardLoad(
             state="overloaded" if reasons else "serving",
             overload_reason=max(reasons, key=reasons.__getitem__, default=None),
-            mean_capacity=sum(capacity for capacity, _ in rates),
-            service_rate=sum(service_rate for _, service_rate in rates),
+            mean_capacity=sum(capacity for capacity, _, _ in rates),
+            service_rate=sum(service_rate for _, service_rate, _ in rates),
             history_s=self._shard.statistics.measure_history_s(self._now),
             desired_engine_count=sum(
                 pool.policy.get_desired_engine_count() for pool in self._served_pools

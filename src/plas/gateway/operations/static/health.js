@@ -5,6 +5,7 @@ import { createElement, formatCount, getElement } from "./charts.js";
 const REASON_DESCRIPTIONS = {
   backlog: "the backlog is too long",
   active_programs: "too many programs have an open call",
+  batch_capacity: "no spare capacity for batch work",
   no_engines: "no engine could serve",
   tenant_share: "above the tenant's share",
   tenant_program_limit: "the tenant's program limit",

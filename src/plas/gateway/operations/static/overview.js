@@ -56,8 +56,10 @@ function drawTotals(overview) {
   const missing = summary.missing_engine_count ? `, ${formatTotal(summary, summary.missing_engine_count)} missing` : "";
   const totals = [
     ["Engines serving", formatTotal(summary, summary.engine_count), describeHeadroom(summary) + missing],
-    ["Utilization", summary.engine_count === null ? UNKNOWN : utilization, "of capacity"],
-    ["Live programs", formatTotal(summary, summary.live_program_count), "in memory"],
+    ["Utilization", summary.engine_count === null ? UNKNOWN : utilization,
+      summary.batch_utilization ? `of capacity, ${formatPercent(summary.batch_utilization)} batch` : "of capacity"],
+    ["Live programs", formatTotal(summary, summary.live_program_count),
+      summary.queued_program_count ? `in memory, ${formatCount(summary.queued_program_count)} batch queued` : "in memory"],
     ["Calls per second",
       formatTotal(summary, lastSample?.calls_per_s ?? null, isUnreachable || lastSample?.has_partial_increases), "completed"],
     ["Calls completed", markCount(callCount, isPartial.call_count), "all time"],
@@ -71,8 +73,10 @@ function drawTotals(overview) {
 }
 
 function drawCharts({ samples, time_unix_s: nowS }) {
+  const listIfUsed = (series) => (samples.some((sample) => sample[series.key]) ? [series] : []);
   drawTimeSeries(getElement("utilization-chart"), samples, nowS, [
     { key: "utilization", label: "utilization", color: "blue" },
+    ...listIfUsed({ key: "batch_utilization", label: "of which batch", color: "purple" }),
   ], "has_partial_utilization", 1, formatPercent);
   drawTimeSeries(getElement("headroom-chart"), samples, nowS, [
     { key: "engine_count", label: "serving", color: "teal" },
@@ -81,6 +85,7 @@ function drawCharts({ samples, time_unix_s: nowS }) {
   drawTimeSeries(getElement("load-chart"), samples, nowS, [
     { key: "running_call_count", label: "on engines", color: "blue" },
     { key: "waiting_call_count", label: "waiting in shards", color: "red" },
+    ...listIfUsed({ key: "queued_program_count", label: "batch, awaiting admission", color: "purple" }),
   ], "is_partial");
   drawTimeSeries(getElement("admission-chart"), samples, nowS, [
     { key: "admitted_per_s", label: "admitted", color: "teal" },
@@ -95,7 +100,7 @@ function drawSlowdownPanel(overview) {
   if (slowdowns.some((group) => group.p50 !== null)) drawSlowdowns(chart, slowdowns);
   else chart.textContent = isPartial ? UNKNOWN : `No program was active in the ${period}.`;
   getElement("slowdown-gap").textContent = describeGap(summary, isPartial);
-  getElement("slowdown-note").textContent = "Unfinished programs count with their delay so far. "
+  getElement("slowdown-note").textContent = "Batch programs do not count, and unfinished ones count with their delay so far. "
     + (overview.scope_model === null ? "" : "Slowdowns and admissions count in the model of a program's first call. ")
     + (unadmittedCount ? `Rejected programs that are not admitted yet count as ∞: ${formatCount(unadmittedCount)}.` : "");
 }

@@ -32,6 +32,11 @@ function drawTable(id, rows, columns, getRowClass = () => "") {
     ...rows.map((row) => createRow("td", getRowClass(row), (_, getCell) => getCell(row))));
 }
 
+/** An interactive tenant's requests can select the batch class. */
+function describeClass({ service_class: serviceClass, batch_service_us: batchUs, service_us: serviceUs }) {
+  return serviceClass !== "batch" && batchUs ? `${formatPercent(batchUs / serviceUs)} batch` : serviceClass;
+}
+
 export function drawTenants(overview) {
   const { tenants, summary, time_unix_s: nowS, windows_s: windows, is_partial: isPartial } = overview;
   const formatRejections = (count) => formatTotal(summary, count, isPartial.rejections);
@@ -46,6 +51,7 @@ export function drawTenants(overview) {
   drawTable("tenants", rows, {
     "Tenant": (row) => row.tenant || "(others)",
     "#Weight": (row) => row.weight,
+    "Class": describeClass,
     "#Service": (row) =>
       (summary.engine_count === null ? UNKNOWN : markRatio(formatPercent(row.service_share), isPartial.tenants)),
     "#Admitted programs": (row) => formatTotal(summary, row.admitted_program_count, isPartial.tenants),
@@ -54,6 +60,7 @@ export function drawTenants(overview) {
     "#Last rejection": ({ rejections: { last_unix_s: lastS } }) =>
       (lastS ? `${formatDuration(Math.max(0, nowS - lastS))} ago` : ""),
     "Main reason": (row) => describeReason(listReasons(row)[0]?.[0] ?? ""),
+    "#Queued programs": (row) => formatTotal(summary, row.queued_program_count),
     "#Live programs": (row) => formatTotal(summary, row.live_program_count),
     "#Running calls": (row) => formatTotal(summary, row.running_call_count),
     "#Waiting calls": (row) => formatTotal(summary, row.waiting_call_count),

@@ -31,7 +31,7 @@ function describeProgram(programId, timeline, otherTenants) {
   const rejections = timeline.rejection_count ? `, rejected ${mark}${timeline.rejection_count} times` : "";
   const gap = timeline.is_partial ? ". Partial: after a takeover or resize, earlier rejections or an outage can be missing" : "";
   const others = otherTenants.length ? `. The ID also exists in: ${otherTenants.join(", ")}` : "";
-  return `${programId}: ${timeline.status}, ${timeline.call_count} calls, tenant ${timeline.tenant}, `
+  return `${programId}: ${timeline.status}${timeline.service_class === "batch" ? ", batch" : ""}, ${timeline.call_count} calls, tenant ${timeline.tenant}, `
     + `${mark}${formatSeconds(sumPhases(timeline))} elapsed, ${formatSeconds(timeline.service_us / 1e6)} of service`
     + `${rejections}${gap}${others}`;
 }

@@ -1,0 +1,160 @@
+"""New batch programs that wait for admission. See journal/admission-queue.md.
+
+The gateway keeps each request's body and deadline. A shard holds only its ID, reserves capacity for
+the program when its turn comes, and has the gateway resend the request. Nothing here is stored.
+"""
+
+import heapq
+from collections import Counter, OrderedDict
+from collections.abc import Iterator
+
+import msgspec
+
+from plas.protocol.calls import AdmissionPending
+from plas.protocol.moves import Redirect
+from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.state import Program
+from plas.scheduler.pools.admission import PoolAdmission
+from plas.scheduler.pools.pool import ModelPool
+from plas.scheduler.pools.registry import ModelPools
+
+POLL_INTERVAL_S = 0.05
+"""Model seconds between two checks of a tenant's first waiting program."""
+RESERVATION_TIMEOUT_S = 2.0
+"""Wall seconds for which a reservation waits for the resend."""
+MAX_RESERVATION_COUNT = 32
+"""Limits the programs that a policy has accepted, and whose calls it has not yet seen."""
+
+QueueKey = tuple[ModelPool, str]
+"""The pool of a program's first call, and its tenant."""
+RequestKey = tuple[int, int]
+"""A peer and the ID of its request."""
+
+
+class _WaitingProgram(msgspec.Struct, gc=False):
+    program: Program
+    queue_key: QueueKey
+    started_at: float
+    requests: set[RequestKey] = set()
+    reserved_at: float = 0.0
+
+
+class _TenantQueue(msgspec.Struct, gc=False):
+    virtual_time: float
+    """Each reservation advances it by the inverse of the tenant's weight."""
+    programs: OrderedDict[str, _WaitingProgram] = msgspec.field(default_factory=OrderedDict)
+
+
+class AdmissionQueue:
+    """A tenant's programs leave in order of arrival, and tenants take turns by their weights."""
+
+    def __init__(
+        self, pools: ModelPools, admission: PoolAdmission, commits: CommitQueue, time_scale: float
+    ) -> None:
+        self._pools = pools
+        self._admission = admission
+        self._commits = commits
+        self._reservation_timeout_s = RESERVATION_TIMEOUT_S * time_scale
+        self._queues: dict[QueueKey, _TenantQueue] = {}
+        self._by_key: dict[str, _WaitingProgram] = {}
+        self._by_request: dict[RequestKey, _WaitingProgram] = {}
+        self._reservations: dict[str, _WaitingProgram] = {}
+        """By the program's key, oldest first."""
+        self._virtual_time = 0.0
+        self._next_poll_at = 0.0
+
+    def has_tenant(self, pool: ModelPool, tenant: str) -> bool:
+        return (pool, tenant) in self._queues
+
+    def count_programs(self) -> Iterator[tuple[ModelPool, str, int]]:
+        """Yield the number of waiting programs of each pool and tenant."""
+        return ((*key, len(queue.programs)) for key, queue in self._queues.items())
+
+    def add_request(
+        self, program: Program, pool: ModelPool, peer: int, request_id: int, now: float
+    ) -> None:
+        self.remove_request(peer, request_id)  # The network can repeat a request.
+        if (waiting := self._by_key.get(program.key)) is None:
+            queue_key = (pool, program.tenant)
+            waiting = self._by_key[program.key] = _WaitingProgram(program, queue_key, now)
+            queue = self._queues.setdefault(queue_key, _TenantQueue(self._virtual_time))
+            queue.programs[program.key] = waiting
+        waiting.requests.add((peer, request_id))
+        self._by_request[peer, request_id] = waiting
+        self._commits.add_reply(peer, AdmissionPending(request_id))
+
+    def remove_request(self, peer: int, request_id: int) -> None:
+        if (waiting := self._by_request.pop((peer, request_id), None)) is not None:
+            waiting.requests.remove((peer, request_id))
+            if not waiting.requests:
+                self._dequeue(waiting)
+
+    def remove_peer(self, peer: int) -> None:
+        for request in [request for request in self._by_request if request[0] == peer]:
+            self.remove_request(*request)
+
+    def claim_reservation(self, program: Program, pool: ModelPool, now: float) -> float | None:
+        """Return for how long the new `program` has waited, if `pool` has accepted it."""
+        reserved = self._reservations.pop(program.key, None)
+        if reserved is None or reserved.queue_key[0] is not pool or not program.is_batch:
+            return None
+        if pool.tenant_limits.check_new_program(program.tenant, now):
+            return None
+        program.admissions = reserved.program.admissions
+        return now - reserved.started_at
+
+    def release_program(self, program: Program) -> None:
+        """Have the waiting requests of `program` resent, because another one has admitted it."""
+        if (waiting := self._by_key.get(program.key)) is not None:
+            self._dequeue(waiting)
+
+    def poll(self, now: float) -> None:
+        """Make a reservation for each next program that its pool accepts."""
+        if not (self._queues or self._reservations) or now < self._next_poll_at:
+            return
+        self._next_poll_at = now + POLL_INTERVAL_S
+        expired_at = now - self._reservation_timeout_s
+        self._reservations = reservations = {
+            key: item for key, item in self._reservations.items() if item.reserved_at > expired_at
+        }
+        reserved_counts = Counter(item.queue_key for item in reservations.values())
+        turns = [
+            (queue.virtual_time, index, queue) for index, queue in enumerate(self._queues.values())
+        ]
+        heapq.heapify(turns)
+        while turns and len(reservations) < MAX_RESERVATION_COUNT:
+            _, index, queue = heapq.heappop(turns)
+            waiting = next(iter(queue.programs.values()))
+            pool, tenant = waiting.queue_key
+            settings = self._pools.get_tenant_settings(tenant)
+            if pool.cancel_reason is None:  # Otherwise the resend gets the model's error.
+                # That limit counts a program only from its first call on.
+                is_limited = settings.concurrent_programs and reserved_counts[pool, tenant]
+                if is_limited or not self._try_reservation(waiting, now):
+                    continue
+                reserved_counts[pool, tenant] += 1
+                self._virtual_time = max(self._virtual_time, queue.virtual_time)
+                queue.virtual_time = self._virtual_time + 1 / settings.weight
+            self._dequeue(waiting)
+            if queue.programs:
+                heapq.heappush(turns, (queue.virtual_time, index, queue))
+
+    def _try_reservation(self, waiting: _WaitingProgram, now: float) -> bool:
+        program, pool = waiting.program, waiting.queue_key[0]
+        if not pool.expects_service(now) or self._admission.admit_program(
+            program, pool, False, now
+        ):
+            return False
+        waiting.reserved_at = now
+        self._reservations[program.key] = waiting
+        return True
+
+    def _dequeue(self, waiting: _WaitingProgram) -> None:
+        """Remove the program from its queue, and have its remaining requests resent."""
+        programs = self._queues[waiting.queue_key].programs
+        del programs[waiting.program.key], self._by_key[waiting.program.key]
+        if not programs:
+            del self._queues[waiting.queue_key]
+        for peer, request_id in sorted(waiting.requests):
+            del self._by_request[peer, request_id]
+            self._commits.add_reply(peer, Redirect(request_id, map_version=-1))
