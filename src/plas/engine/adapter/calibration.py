@@ -6,6 +6,7 @@ it. A ridge regression then gives a factor for each of five terms of the initial
 
 import math
 from collections import deque
+from collections.abc import Iterable
 
 import msgspec
 import numpy as np
@@ -53,6 +54,12 @@ class Mark(msgspec.Struct, gc=False):
     context_token_s: float
 
 
+class _Sample(msgspec.Struct, gc=False):
+    terms: list[float]
+    duration_s: float
+    ended_at: float
+
+
 def _count_attention_pairs(cached_tokens: int, new_tokens: int) -> float:
     return new_tokens * (cached_tokens + new_tokens / 2)
 
@@ -73,7 +80,7 @@ class Calibration:
         self._initial_model, self._initial_speed = spec.cost_model, spec.speed
         self._time_scale = time_scale
         self._prefill_tokens = self._attention_pairs = 0.0
-        self._samples: deque[tuple[float, ...]] = deque(maxlen=MAX_SAMPLE_COUNT)
+        self._samples: deque[_Sample] = deque(maxlen=MAX_SAMPLE_COUNT)
         self._factors = [1.0] * TERM_COUNT
         self._error = math.inf
         self._unfitted_count = self._outlier_count = 0
@@ -91,6 +98,34 @@ class Calibration:
         """Count that `share` of a prefill as done."""
         self._prefill_tokens += share * new_tokens
         self._attention_pairs += share * _count_attention_pairs(cached_tokens, new_tokens)
+
+    def correct_prefill(
+        self,
+        predicted_tokens: int,
+        cached_tokens: int,
+        period: tuple[float, float],
+        open_marks: Iterable[Mark],
+    ) -> None:
+        """A prefill during `period` has followed `cached_tokens` instead of `predicted_tokens`."""
+        token_count = predicted_tokens - cached_tokens
+        pair_count = _count_attention_pairs(cached_tokens, token_count)
+        terms = self._compute_terms(0, token_count, pair_count, 0, 0)
+        if abs(self._predict_s(terms)) < MIN_ERROR_S * self._time_scale:
+            return
+
+        def compute_share_after(time: float) -> float:
+            start, end = period
+            return 0.0 if time >= end else 1.0 if time <= start else (end - time) / (end - start)
+
+        for mark in open_marks:
+            mark.prefill_tokens -= compute_share_after(mark.time) * token_count
+            mark.attention_pairs -= compute_share_after(mark.time) * pair_count
+        for sample in self._samples:
+            share = compute_share_after(sample.ended_at - sample.duration_s)
+            if share := share - compute_share_after(sample.ended_at):
+                pairs = zip(sample.terms, terms, strict=True)
+                sample.terms = [max(old + share * change, 0.0) for old, change in pairs]
+                self._unfitted_count = WARMUP_SAMPLE_COUNT
 
     def sample_prefill(
         self,
@@ -209,7 +244,7 @@ class Calibration:
         if self._outlier_count > 1:
             self._samples.clear()
             self._outlier_count = 0
-        self._samples.append((*terms, duration_s))
+        self._samples.append(_Sample(list(terms), duration_s, now))
         # Rounding the count to a power of two keeps most samples from changing the spec.
         self._error = SAMPLE_ERROR / math.sqrt(1 << (len(self._samples).bit_length() - 1))
         self._updated_at = now
@@ -219,7 +254,7 @@ class Calibration:
             self._fit_samples()
 
     def _fit_samples(self) -> None:
-        samples = np.array(self._samples)
+        samples = np.array([(*sample.terms, sample.duration_s) for sample in self._samples])
         # Long samples count by their relative error, and short ones by their absolute error.
         samples /= np.maximum(samples[:, -1:], SAMPLE_INTERVAL_S * self._time_scale)
         terms, durations = samples[:, :-1], samples[:, -1]

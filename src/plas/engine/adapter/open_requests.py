@@ -57,8 +57,8 @@ class OpenRequest(msgspec.Struct, eq=False):
     """The start of the next sample: the latest one's end, the first token or `sent_at`."""
     prefill_started_at: float = math.inf
     first_token_at: float = math.inf
+    """The period in which its prefill counts: predicted if it is opaque, else the first token."""
     prefilled_share: float = 0.0
-    """The predictions for an opaque request."""
     first_step: float | None = None
     """The predicted count of the server's decode steps at the first token, or None before it."""
     confirmed_at: float = -math.inf
@@ -169,9 +169,10 @@ class OpenRequests:
                 self._start_decoding(request)
             self._measure_delay(request, step_count, now)
             self.slots.increase(self.count_decoding(), now, is_observed=False)
-        unexplained_s = self._record_lookup(request)
-        is_explained = unexplained_s <= MAX_LOAD_SHARE * (now - request.sent_at)
-        if request.is_opaque and is_explained and now >= self.calibration.next_sample_at:
+        load_s = self._record_usage(request, now)
+        is_precise = abs(load_s) <= MAX_LOAD_SHARE * (now - request.sent_at)
+        if request.is_opaque and is_precise and now >= self.calibration.next_sample_at:
+            request.mark.time += load_s
             self.calibration.sample_interval(request.mark, step_count, now)
 
     def record_step_time(self, step_s: float, now: float) -> None:
@@ -362,8 +363,7 @@ class OpenRequests:
         is_only_prefill = request.is_first_prefill and self._last_sent is request
         # A request that is sent into the last slots can have waited inside the server.
         can_have_waited = 2 * self.count_decoding() > self.slots.count
-        can_have_loaded = request.lookup is not None and self.cache.tiers.can_load(request.lookup)
-        if is_only_prefill and not (can_have_waited or can_have_loaded):
+        if is_only_prefill and not can_have_waited and request.lookup is None:
             calibration.sample_prefill(
                 cached_tokens=request.cached_tokens,
                 new_tokens=new_tokens,
@@ -375,7 +375,7 @@ class OpenRequests:
             )
         self._start_decoding(request)
         self._measure_delay(request, output_tokens + new_tokens // MAX_STEP_TOKENS, now)
-        self._prefilled_at = now
+        self._prefilled_at = request.prefill_started_at = request.first_token_at = now
         request.mark = calibration.build_mark(output_tokens, now)
         self.slots.increase(self.count_decoding(), now, is_observed=True)
 
@@ -390,17 +390,26 @@ class OpenRequests:
         error_s = self.predict_decode_step_s() + PREDICTION_ERROR * (predicted_s - prefill_s)
         request.lookup.delay = Delay(now - request.sent_at - predicted_s, error_s + other_s)
 
-    def _record_lookup(self, request: OpenRequest) -> float:
-        """Learn from a complete request. Return the time of its load and of its misprediction."""
-        if request.lookup is None:
-            return 0.0
-        usage = request.attempt.output.completion.usage
-        reported_tokens = usage.get_cached_tokens() if usage and usage.prompt_tokens else None
-        if usage is not None and reported_tokens is not None:
-            reported_tokens = reported_tokens * request.prompt_tokens // usage.prompt_tokens
-        return self.cache.tiers.record_lookup(
-            request.lookup, reported_tokens, request.prompt_tokens, self.calibration.timing_model
-        )
+    def _record_usage(self, request: OpenRequest, now: float) -> float:
+        """Correct what was assumed of a complete request's cache. Return the time of its load."""
+        usage, load_s = request.attempt.output.completion.usage, 0.0
+        cached_tokens = usage.get_cached_tokens() if usage and usage.prompt_tokens else None
+        if usage is not None and cached_tokens is not None:
+            cached_tokens = cached_tokens * request.prompt_tokens // usage.prompt_tokens
+        if request.lookup is not None:
+            cached_tokens, load_s = self.cache.tiers.record_lookup(
+                request.lookup, cached_tokens, request.prompt_tokens, self.calibration.timing_model
+            )
+        if cached_tokens is not None and request.first_step is not None:
+            started_at, ended_at = request.prefill_started_at, request.first_token_at
+            if request.is_opaque:
+                new_tokens = request.prompt_tokens - cached_tokens
+                prefill_s = self.calibration.predict_prefill_s(cached_tokens, new_tokens)
+                ended_at = min(max(ended_at, started_at + prefill_s), now)
+            marks = (item.mark for item in self.by_attempt.values())
+            period = started_at, ended_at
+            self.calibration.correct_prefill(request.cached_tokens, cached_tokens, period, marks)
+        return load_s
 
     def _record_prefill(self, request: OpenRequest, share: float) -> None:
         """A long prefill counts as it advances, because it spans other requests' samples."""

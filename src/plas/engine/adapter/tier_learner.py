@@ -150,17 +150,12 @@ class TierLearner:
     def start_lookup(self, lookup: Lookup) -> None:
         self._link_free_at = max(self._link_free_at, lookup.loaded_at)
 
-    def can_load(self, lookup: Lookup) -> bool:
-        """Return False if the evidence shows that the server recomputes such a context."""
-        samples = self._local if lookup.context.is_local else self._shared
-        return samples.has_hits or len(samples.latest) < SAMPLE_COUNT // 4
-
     def record_lookup(
         self, lookup: Lookup, cached_tokens: int | None, prompt_tokens: int, model: CostModel
-    ) -> float:
+    ) -> tuple[int | None, float]:
         """Learn from a complete request, for which the server can have reported `cached_tokens`.
 
-        Return how much of its duration is not the prefill and decode that were predicted.
+        Return those or else an estimate, and the time of the load, which is infinite if unknown.
         """
 
         def predict_prefill_s(loaded_tokens: int) -> float:
@@ -175,8 +170,9 @@ class TierLearner:
         elif 4 * error_s < recompute_s:
             is_hit = expected_s + excess_s < miss_s - recompute_s / 2
             loaded_tokens = token_count if is_hit else 0
+            cached_tokens = lookup.start_tokens + loaded_tokens
         else:
-            return recompute_s if self.can_load(lookup) else 0.0
+            return None, math.inf
         samples = self._local if lookup.context.is_local else self._shared
         index, recompute_token_s = find_age_bin(lookup.context.age_s), recompute_s / token_count
         prefill_s = predict_prefill_s(loaded_tokens)
@@ -186,7 +182,7 @@ class TierLearner:
             samples.add_load(index, _Load(token_s, recompute_token_s, loaded_tokens / error_s))
         samples.add_lookup(index, loaded_tokens / token_count, PRIOR_LOAD_RATIO * recompute_token_s)
         self._update_estimate()
-        return abs(prefill_s - expected_s) + loaded_tokens * samples.profile.token_s[index]
+        return cached_tokens, loaded_tokens * samples.profile.token_s[index]
 
     def _update_estimate(self) -> None:
         shared = self._shared
