@@ -9,7 +9,11 @@ from pathlib import Path
 import msgspec
 
 from plas.bench.peers.children import Child, fetch_list
-from plas.bench.simulated_vllm.server import build_server_command, write_server_files
+from plas.bench.simulated_vllm.server import (
+    build_server_command,
+    unlink_host_caches,
+    write_server_files,
+)
 from plas.bench.simulated_vllm.settings import WorkerSettings
 from plas.launcher.topology import LOOPBACK, split_evenly
 from plas.protocol.cost_model import ENGINE_PRESETS, HOST_TIER_PRESETS
@@ -65,7 +69,11 @@ def _start_vllm(
 ) -> Engines:
     directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="plas-vllm-")))
     write_server_files(directory)
-    settings = WorkerSettings(ENGINE_PRESETS[fleet.engine_preset], fleet.time_scale)
+    stack.callback(unlink_host_caches, directory)
+    preset = fleet.engine_preset
+    settings = WorkerSettings(
+        ENGINE_PRESETS[preset], fleet.time_scale, HOST_TIER_PRESETS.get(preset)
+    )
     engines = Engines([], [])
     for index in range(fleet.engine_count):
         port = stack.allocate_port(LOOPBACK)

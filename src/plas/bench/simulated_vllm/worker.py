@@ -12,9 +12,10 @@ from vllm.v1.kv_cache_interface import FullAttentionSpec
 from vllm.v1.outputs import AsyncModelRunnerOutput, LogprobsLists, ModelRunnerOutput
 from vllm.v1.worker.worker_base import CompilationTimes, WorkerBase
 
-from plas.bench.simulated_vllm.settings import WorkerSettings
+from plas.bench.simulated_vllm.settings import HEAD_SIZE, WorkerSettings
+from plas.bench.simulated_vllm.transfers import SimulatedLink
 from plas.bench.simulated_vllm.vocabulary import EOS_ID, WORD_COUNT, find_scripted_reply
-from plas.protocol.cost_model import DEFAULT_COST_MODEL, PS_PER_S
+from plas.protocol.cost_model import DEFAULT_COST_MODEL, PS_PER_S, HostTier
 
 MAX_LATENESS_S = 0.1
 """If the host delays a step by up to this wall time, the following steps sleep that much less."""
@@ -52,15 +53,17 @@ class _PendingStep(AsyncModelRunnerOutput):
         return self._output
 
     def get_kv_connector_output(self) -> None:
-        """The worker has no KV connector."""
+        """vLLM needs this only if `get_output` fails."""
 
 
 class SleepingWorker(WorkerBase):
     def init_device(self) -> None:
         self._settings = msgspec.convert(self.vllm_config.additional_config, WorkerSettings)
+        block_tokens, tier = self.cache_config.block_size, self._settings.host_tier or HostTier()
         self._cache_spec = FullAttentionSpec(
-            block_size=self.cache_config.block_size, num_kv_heads=1, head_size=8, dtype=torch.half
+            block_size=block_tokens, num_kv_heads=1, head_size=HEAD_SIZE, dtype=torch.half
         )
+        self._link = SimulatedLink(tier, block_tokens, self._settings.time_scale)
         self._sequences: dict[str, _Sequence] = {}
         self._step = _PendingStep(ModelRunnerOutput([], {}), 0.0, 0.0)
         self._lag_s = 0.0
@@ -73,6 +76,9 @@ class SleepingWorker(WorkerBase):
 
     def compile_or_warm_up_model(self) -> CompilationTimes:
         return CompilationTimes(0.0, 0.0)
+
+    def get_kv_connector_handshake_metadata(self) -> None:
+        """The `OffloadingConnector` has none."""
 
     def get_supported_tasks(self) -> tuple[str, ...]:
         return ("generate",)
@@ -93,8 +99,16 @@ class SleepingWorker(WorkerBase):
         for request_id in scheduler_output.finished_req_ids:
             self._sequences.pop(request_id, None)
         output = ModelRunnerOutput([], {})
-        if not scheduler_output.total_num_scheduled_tokens:
-            return output
+        if has_work := bool(scheduler_output.total_num_scheduled_tokens):
+            self._start_step(scheduler_output, output)
+        if (metadata := scheduler_output.kv_connector_metadata) is not None:
+            output.kv_connector_output = self._link.run_jobs(metadata, self._step.ends_at)
+        return None if has_work else output
+
+    def sample_tokens(self, grammar_output: Any) -> _PendingStep:
+        return self._step
+
+    def _start_step(self, scheduler_output: SchedulerOutput, output: ModelRunnerOutput) -> None:
         work_ps = 0
         for request_id, position, output_tokens in self._list_scheduled(scheduler_output):
             sequence = self._sequences[request_id]
@@ -114,10 +128,6 @@ class SleepingWorker(WorkerBase):
         time_scale = self._settings.time_scale
         min_sleep_s = ACCELERATED_SLEEP_S if time_scale > 1 else 0.0
         self._step = _PendingStep(output, started_at + step_s / time_scale, min_sleep_s)
-        return None
-
-    def sample_tokens(self, grammar_output: Any) -> _PendingStep:
-        return self._step
 
     def _build_logprobs(self, output: ModelRunnerOutput) -> LogprobsLists | None:
         """Each value depends only on the sampled token, which the next IDs follow in rank."""
