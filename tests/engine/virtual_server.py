@@ -14,6 +14,7 @@ from plas.engine.adapter.enrolment import Enrolment
 from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.health import STALL_TIMEOUT_S
 from plas.engine.adapter.server_info import ServerInfo
+from plas.engine.host.prompt_cache import PromptCache
 from plas.protocol.calls import PromptPart
 from plas.protocol.engines import EngineSpec, Finished, Sampling
 from plas.runtime.config import ClusterConfig
@@ -48,6 +49,7 @@ class VirtualServer(Simulation):
         self.responses = []
         """A future for each request of a call, which takes a `Chunk` or an exception."""
         self.left_at = None
+        self.prompts = PromptCache(0)
         self.clock = SimpleNamespace(get_time=lambda: self.now, time_scale=1.0)
         self.has_other_engines = lambda _engine: has_other_engines
         self._process = Process(self, "host").start(self._serve())

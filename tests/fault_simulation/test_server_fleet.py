@@ -2,7 +2,8 @@
 
 import pytest
 
-from plas.scheduler.core.volatile_prompts import VolatilePrompts
+from plas.engine.adapter.conversation import AssembledPrompt
+from plas.engine.host.prompt_cache import PromptCache
 from tests.fault_simulation.fleet.servers import ServerFleetScenario
 
 
@@ -15,12 +16,7 @@ def test_promises_hold_on_servers_under_seeded_faults():
 
 
 def omit_the_history(monkeypatch):
-    find_parts = VolatilePrompts.find_parts
-    monkeypatch.setattr(
-        VolatilePrompts,
-        "find_parts",
-        lambda *arguments: (find_parts(*arguments) or [])[-1:] or None,
-    )
+    monkeypatch.setattr(PromptCache, "find_base", lambda *_: AssembledPrompt(is_vllm=True))
 
 
 def test_server_simulation_catches_a_partial_prompt(monkeypatch):

@@ -129,6 +129,7 @@ def test_dispatch_to_a_server_carries_the_prompt_text(build_harness):
     harness = build_harness(spec_fields={"is_server": True})
     harness.submit("c0")
     harness.host.complete_next(text="zero")
+    harness.host.attach()  # In a new generation, the host has no prompt.
     harness.submit("c1", parent="c0")
     [dispatch] = harness.host.take_commands(Dispatch)
     first, second = msgspec.msgpack.decode(dispatch.prompt_parts, type=list[calls.PromptPart])

@@ -6,9 +6,10 @@ import pytest
 from plas.protocol import calls
 from plas.protocol.calls import PromptPart, Wait
 from plas.protocol.engines import Abort, Dispatch
-from plas.scheduler.core import commits, volatile_prompts
+from plas.scheduler.core import commits, prompt_cache
 from plas.scheduler.core.abandoned import RETRY_WINDOW_S
-from plas.scheduler.core.volatile_prompts import ENTRY_OVERHEAD_BYTES, SUPPLY_TIMEOUT_S
+from plas.scheduler.core.prompt_cache import ENTRY_OVERHEAD_BYTES
+from plas.scheduler.core.volatile_prompts import SUPPLY_TIMEOUT_S
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 
 WAIT = Wait.ADMISSION_AND_FINAL
@@ -42,17 +43,20 @@ def supply_prompt(harness, replies, content=b"whole"):
 def test_server_gets_the_history_and_the_store_gets_no_text(harness):
     assert submit(harness, "c0")[0].is_volatile
     harness.host.complete_next()
+    harness.host.attach()  # In a new generation, the host has no prompt.
     submit(harness, "c1", base_key=b"c0")
-    for outcome in ("lost", "completed"):
-        dispatch = harness.host.complete_next(outcome=outcome)
-        assert list_contents(dispatch) == [b"private text of c0", b"private text of c1"]
+    first = harness.host.complete_next(outcome="lost")
+    assert list_contents(first) == [b"private text of c0", b"private text of c1"]
+    second = harness.host.complete_next()
+    assert (first.base_attempt_id, second.base_attempt_id) == (0, first.attempt_id)
+    assert list_contents(second) == []
     assert not harness.is_stored(b"private text")
 
 
 def test_simulated_engines_need_no_text_after_a_takeover(build_harness):
     harness = build_harness()
     submit(harness, "c0")
-    assert harness.shard.volatile_prompts.cached_bytes == 0
+    assert harness.shard.prompt_cache.cached_bytes == 0
     harness.restart()
     harness.host.complete_next()
     assert harness.get_call("c0").status == "completed"
@@ -76,6 +80,7 @@ def test_waiting_gateway_supplies_the_prompt_after_a_takeover(harness, joins_fir
     assert prompts[0].parts == [PromptPart(b"whole", None)]
     assert not harness.host.complete_next().prompt_parts
     assert (replies[-1].call.call_id, replies[-1].call.status) == ("c0", "completed")
+    harness.host.attach()
     submit(harness, "c1", base_key=b"c0")
     assert list_contents(harness.host.complete_next()) == [b"whole", b"private text of c1"]
 
@@ -111,7 +116,8 @@ def test_call_survives_a_long_absence_of_its_gateway(harness, is_retry):
     replies = submit(harness, "retry" if is_retry else "c0", retry_key=b"c0", is_retry=is_retry)
     supply_prompt(harness, replies)
     harness.advance(5, harness.host)
-    assert list_contents(harness.host.complete_next()) == [b"whole"]
+    assert harness.send(calls.GetPrompt, "c0")[0].parts == [PromptPart(b"whole", None)]
+    harness.host.complete_next()
     assert (replies[-1].call.call_id, replies[-1].call.status) == ("c0", "completed")
 
 
@@ -141,13 +147,15 @@ def test_timeout_of_an_abandoned_call_counts_from_its_abandonment(harness):
 
 @pytest.mark.parametrize("cache_bytes", [0, 2 * ENTRY_OVERHEAD_BYTES + 100])
 def test_cache_is_bounded_and_an_evicted_prompt_is_supplied(harness, monkeypatch, cache_bytes):
-    monkeypatch.setattr(volatile_prompts, "MAX_CACHED_BYTES", cache_bytes)
+    monkeypatch.setattr(prompt_cache, "MAX_CACHED_BYTES", cache_bytes)
     for index in range(3):
         replies = submit(harness, f"c{index}", base_key=index and b"c%d" % (index - 1))
-        assert harness.shard.volatile_prompts.cached_bytes <= cache_bytes
+        assert harness.shard.prompt_cache.cached_bytes <= cache_bytes
         if index < 2:
             harness.host.complete_next()
+            harness.host.attach()
     assert not harness.host.take_commands(Dispatch)[0].prompt_parts
+    assert type(replies[-1]) is calls.PromptNeeded  # It does not wait for the host's request.
     prompts = harness.send(calls.GetPrompt, "c2")
     supply_prompt(harness, replies)
     assert prompts[0].parts == [PromptPart(b"whole", None)]
@@ -168,7 +176,7 @@ def test_deletion_frees_the_cache_and_answers_the_reader(harness):
     prompts = harness.send(calls.GetPrompt, "c0")
     harness.send(calls.DeleteProgram)
     harness.advance(1, harness.host)
-    assert (harness.shard.volatile_prompts.cached_bytes, prompts[0].code) == (0, "call_not_found")
+    assert (harness.shard.prompt_cache.cached_bytes, prompts[0].code) == (0, "call_not_found")
 
 
 @pytest.mark.parametrize("state", ["open", "last", "earlier"])

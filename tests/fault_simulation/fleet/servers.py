@@ -7,8 +7,9 @@ from unittest.mock import Mock, patch
 
 from plas.bench.standalone import StandaloneEngine, send_streams
 from plas.engine.clock import ModelClock
+from plas.engine.host.prompt_cache import PromptCache
 from plas.protocol.engines import SIMULATED_MODEL, EngineSpec
-from plas.scheduler.core import volatile_prompts
+from plas.scheduler.core import prompt_cache, volatile_prompts
 from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from tests.fault_simulation.fleet.agents import Agent
 from tests.fault_simulation.fleet.deployment import Deployment
@@ -77,11 +78,13 @@ class ServerFleetScenario(FleetScenario):
             self.counts["supplied_prompt"] += 1
             supply_prompt(*arguments)
 
-        cache_bytes = self.rng.choice([0, 30_000, volatile_prompts.MAX_CACHED_BYTES])
+        cache_bytes = self.rng.choice([0, 30_000, prompt_cache.MAX_CACHED_BYTES])
+        host_cache_bytes = self.simulation.create_rng("host cache").choice([1, 50_000, 1 << 30])
         replacements = {
             "plas.bench.standalone.server.KvEventPublisher": lambda: Mock(endpoint="tcp://x:1"),
             "plas.engine.adapter.enrolment.receive_kv_events": lambda *_: asyncio.sleep(0),
-            f"{volatile_prompts.__name__}.MAX_CACHED_BYTES": cache_bytes,
+            f"{prompt_cache.__name__}.MAX_CACHED_BYTES": cache_bytes,
+            "plas.engine.host.server.PromptCache": lambda _: PromptCache(host_cache_bytes),
             f"{volatile_prompts.__name__}.VolatilePrompts.supply_prompt": count_supply,
         }
         with ExitStack() as stack:

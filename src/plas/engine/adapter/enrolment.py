@@ -224,6 +224,7 @@ class Enrolment:
             return
         try:
             prompt = extend_prompt(base, parts)
+            self._host.prompts.add_prompt(dispatch, prompt, prompt.new_bytes)
             conversation = build_conversation(prompt, dispatch.sampling.options)
             if dispatch.sampling.is_text_completion:
                 conversation.join_text_prompt()

@@ -12,10 +12,10 @@ from plas.scheduler.core.aliases import Aliases, AliasTarget
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs
+from plas.scheduler.core.prompt_cache import PromptCache
 from plas.scheduler.core.state import OpenCall, Program, Waiter
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import RequestError
-from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.log.records import CallSummary
 from plas.scheduler.pools.admission import PoolAdmission
@@ -44,7 +44,7 @@ class Admission:
         waiters: Waiters,
         statistics: Statistics,
         aliases: Aliases,
-        volatile_prompts: VolatilePrompts,
+        prompt_cache: PromptCache,
     ) -> None:
         self._limits = limits
         self._pools = pools
@@ -56,7 +56,7 @@ class Admission:
         self._waiters = waiters
         self._statistics = statistics
         self._aliases = aliases
-        self._volatile_prompts = volatile_prompts
+        self._prompt_cache = prompt_cache
 
     def select_program(self, program: Program, request: Submit) -> Program:
         """Return the live program that `request` continues by its alias, or else `program`."""
@@ -119,8 +119,8 @@ class Admission:
             self._aliases.consume(request.tenant, request.alias)
         stored_content = b"" if request.is_volatile else request.content
         self._commits.add_prompt(program, call.record, stored_content)
-        if request.is_volatile and pool.engines.has_servers():
-            self._volatile_prompts.add_content(call, request.content)
+        if pool.engines.has_servers():
+            self._prompt_cache.add_content(call, request.content)
         self._lifecycle.open_call(call)
         self._waiters.add_call_waiter(call, waiter, now)
         if not call.blocker_count:

@@ -9,9 +9,9 @@ from plas.scheduler.core.call_index import CallIndex
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.dormant_cache import DormantCache
 from plas.scheduler.core.history import decode_summary
+from plas.scheduler.core.host_prompts import HostPrompts
 from plas.scheduler.core.lost_data import build_lost_program, is_program_lost
 from plas.scheduler.core.state import ANY_ALIAS, PoolMember, Program
-from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.log.records import (
     PACKED_LOCATION,
@@ -119,7 +119,7 @@ class Programs:
         commits: CommitQueue,
         waiters: Waiters,
         call_index: CallIndex,
-        volatile_prompts: VolatilePrompts,
+        host_prompts: HostPrompts,
     ) -> None:
         self.by_key: dict[str, Program] = {}
         self.live: OrderedDict[str, Program] = OrderedDict()
@@ -138,7 +138,7 @@ class Programs:
         self._commits = commits
         self._waiters = waiters
         self.call_index = call_index
-        self._volatile_prompts = volatile_prompts
+        self._host_prompts = host_prompts
 
     def find(self, key: str) -> Program | None:
         """Return the program if it needs no read from the store."""
@@ -272,7 +272,7 @@ class Programs:
             del self.live[program.key]
             self._remove_idle(program)
             self._pools.remove_program(program, now)
-            self._volatile_prompts.discard_program(program)
+            self._host_prompts.discard_program(program)
         self._commits.mark_changed(program)
         self.dormant.discard(program.key)
         self.call_index.store_calls(program)

@@ -37,12 +37,14 @@ from plas.scheduler.core.admission import Admission
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.call_index import CallIndex
 from plas.scheduler.core.commits import CommitQueue, Ready, Transaction
+from plas.scheduler.core.host_prompts import HostPrompts
 from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.late_changes import LateChanges
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.loader import ProgramLoader
 from plas.scheduler.core.lookups import Lookups, PendingLookup
 from plas.scheduler.core.programs import Programs
+from plas.scheduler.core.prompt_cache import PromptCache
 from plas.scheduler.core.reports import ReportHandler
 from plas.scheduler.core.requests import RequestHandler
 from plas.scheduler.core.retention import Retention
@@ -153,7 +155,9 @@ class Shard:
             is_takeover=self.epoch > 1,
         )
         self.waiters = Waiters(commits, abandoned)
-        self.volatile_prompts = VolatilePrompts(commits, abandoned, time_scale)
+        self.prompt_cache = prompt_cache = PromptCache()
+        self.volatile_prompts = VolatilePrompts(commits, prompt_cache, abandoned, time_scale)
+        host_prompts = HostPrompts(commits, self.hosts, prompt_cache, self.volatile_prompts)
         self.call_index = CallIndex(commits)
         context = PoolContext(
             settings,
@@ -163,7 +167,7 @@ class Shard:
             commits,
             self.hosts,
             self._usage,
-            self.volatile_prompts,
+            host_prompts,
             has_store=self._log is not None,
         )
         self.pools = ModelPools(context, replay, self.epoch > 1, now)
@@ -175,7 +179,7 @@ class Shard:
             commits,
             self.waiters,
             self.call_index,
-            self.volatile_prompts,
+            host_prompts,
         )
         self.lifecycle = Lifecycle(
             self.limits,
@@ -208,7 +212,7 @@ class Shard:
             waiters=waiters,
             statistics=self.statistics,
             aliases=self._aliases,
-            volatile_prompts=self.volatile_prompts,
+            prompt_cache=self.prompt_cache,
         )
         requests = RequestHandler(
             late_changes=self._late_changes,

@@ -6,11 +6,10 @@ is an upper bound of the work at every instant (P3).
 """
 
 import math
-from functools import partial
 
 import msgspec
 
-from plas.protocol.calls import Counters, PromptPart
+from plas.protocol.calls import Counters
 from plas.protocol.engines import (
     Abort,
     Dispatch,
@@ -26,12 +25,11 @@ from plas.protocol.engines import (
 from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
 from plas.protocol.settings import Limits
 from plas.protocol.tiers import StoredContext
-from plas.scheduler.core.commits import CommitQueue, encode_record
+from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.host_prompts import HostPrompts
 from plas.scheduler.core.hosts import HostLinks
-from plas.scheduler.core.prompt_read import plan_prompt_reads
 from plas.scheduler.core.state import Attempt, CallPhase, EngineHandle, OpenCall, Program
 from plas.scheduler.core.usage import PoolUsage
-from plas.scheduler.core.volatile_prompts import VolatilePrompts, measure_parts
 from plas.scheduler.log.records import AttemptRecord, UnreportedAttempt
 from plas.scheduler.pools.transfers import ContextTransfers
 
@@ -49,11 +47,6 @@ def get_recorded_service_us(program: Program) -> int:
     return program.settled_service_us + ceilings_us
 
 
-def _attach_prompt(dispatch: Dispatch, parts: list[PromptPart] | None) -> None:
-    if parts is not None:
-        dispatch.prompt_parts = encode_record(parts)
-
-
 class Attempts:
     """The attempts of one pool. Implements its policy's `Dispatcher`."""
 
@@ -65,7 +58,7 @@ class Attempts:
         hosts: HostLinks,
         counters: Counters,
         usage: PoolUsage,
-        volatile_prompts: VolatilePrompts,
+        host_prompts: HostPrompts,
         has_store: bool,
     ) -> None:
         self._grant_us = grant_us
@@ -75,7 +68,7 @@ class Attempts:
         self._counters = counters
         self.transfers = ContextTransfers(self.send_command)
         self._usage = usage
-        self._volatile_prompts = volatile_prompts
+        self._host_prompts = host_prompts
         self._has_store = has_store
 
     def start_attempt(
@@ -151,7 +144,7 @@ class Attempts:
             dispatch.transfer_tokens = self.transfers.request_context(call, engine, attempt_id)
         self._hosts.add_command(link, dispatch)
         if engine.spec.is_server and self._has_store:
-            self._load_prompt(call, dispatch)
+            self._host_prompts.attach_prompt(call, link, dispatch, now)
 
     def send_command(self, engine: EngineHandle, command: EngineCommand) -> None:
         self._command_host(engine.incarnation, command)
@@ -222,17 +215,6 @@ class Attempts:
         if record.incarnation in self._hosts.by_incarnation:
             item = UnreportedAttempt(tenant, record, self._usage.origin, attempt.program.is_batch)
             self._usage.totals.unreported_attempts[record.attempt_id] = item
-
-    def _load_prompt(self, call: OpenCall, dispatch: Dispatch) -> None:
-        """Attach the text if the commit of `dispatch` has it, which saves a `GetPrompt`."""
-        program, record = call.program, call.record
-        if not record.is_volatile:
-            reads, on_values = plan_prompt_reads(program, record, partial(_attach_prompt, dispatch))
-            self._commits.reads.gather_values(program.tenant, program.program_id, reads, on_values)
-            return
-        parts = self._volatile_prompts.find_parts(call)
-        if parts is not None and self._commits.reserve_attachment(measure_parts(parts)):
-            _attach_prompt(dispatch, parts)
 
     def _estimate_max_service_us(self, call: OpenCall, spec: EngineSpec) -> int:
         """Return a ceiling for the whole call, because a real server cannot wait for a grant."""

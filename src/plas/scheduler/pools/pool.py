@@ -9,10 +9,10 @@ from plas.policy.interface import Dispatcher, PolicyFactory
 from plas.protocol.calls import Counters
 from plas.protocol.settings import Limits, PolicySettings
 from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.host_prompts import HostPrompts
 from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.state import EngineHandle, PoolMember, Program
 from plas.scheduler.core.usage import UsageTotals
-from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from plas.scheduler.log.records import PoolRecord
 from plas.scheduler.pools.attempts import Attempts
 from plas.scheduler.pools.engines import PoolEngines, sum_speeds
@@ -35,7 +35,7 @@ class PoolContext(msgspec.Struct):
     commits: CommitQueue
     hosts: HostLinks
     usage: UsageTotals
-    volatile_prompts: VolatilePrompts
+    host_prompts: HostPrompts
     has_store: bool
 
 
@@ -63,7 +63,7 @@ class ModelPool:
             context.hosts,
             self.counters,
             self.usage,
-            context.volatile_prompts,
+            context.host_prompts,
             context.has_store,
         )
         # A policy passes back only the calls and engines that it has received from the shard.
