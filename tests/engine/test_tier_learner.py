@@ -37,8 +37,6 @@ class Fleet:
         self.engines = [
             StockEngine(spec, PolicySettings(), Limits(), self._rng, self.store) for spec in specs
         ]
-        self.has_index = True
-        """Whether the shard knows the earlier prompts, unlike after a takeover."""
         self._attempt_ids = itertools.count()
         self._conversations = {}
         """The latest prompt of each, and the time and the engine of its dispatch."""
@@ -61,7 +59,7 @@ class Fleet:
             sampling=Sampling(output_tokens, output_tokens),
             is_streaming=self._is_streaming,
             priority=Priority(2.0),
-            stored=stored if self.has_index else StoredContext(),
+            stored=stored,
         )
         self.engines[engine_index].handle_command(dispatch, self.now)
         self.advance_time(pause_s)
@@ -90,6 +88,12 @@ def compute_load_s(bytes_per_s):
     return SHARED_TIER.latency_s + HISTORY_TOKENS * SHARED_TIER.token_bytes / bytes_per_s
 
 
+def check_cost_model(spec):
+    assert spec.speed == pytest.approx(1.0, rel=0.1)
+    prefill_ps = spec.cost_model.compute_prefill_ps(0, 20_000) / spec.speed
+    assert prefill_ps == pytest.approx(DEFAULT_COST_MODEL.compute_prefill_ps(0, 20_000), rel=0.2)
+
+
 def predict_load(spec, age_s=10.0, is_local=False):
     return spec.tiers.predict_load(HISTORY_TOKENS, age_s, is_local=is_local)
 
@@ -102,9 +106,7 @@ def test_shared_store_is_found_and_its_loads_do_not_count_as_speed(is_streaming,
     spec = fleet.get_spec()
     assert spec.tiers.is_shared
     assert predict_load(spec) == pytest.approx((80_000, compute_load_s(bytes_per_s)), rel=0.25)
-    assert spec.speed == pytest.approx(1.0, rel=0.1)
-    prefill_ps = spec.cost_model.compute_prefill_ps(0, 20_000) / spec.speed
-    assert prefill_ps == pytest.approx(DEFAULT_COST_MODEL.compute_prefill_ps(0, 20_000), rel=0.2)
+    check_cost_model(spec)
 
 
 @with_streams
@@ -120,6 +122,7 @@ def test_host_memory_is_told_from_a_shared_store(is_streaming, tier):
     assert spec.tiers.has_local_tier == bool(tier)
     expected = (HISTORY_TOKENS, compute_load_s(100e9)) if tier else (0, 0)
     assert predict_load(spec, 200.0, is_local=True) == pytest.approx(expected, rel=0.25)
+    check_cost_model(spec)  # The first loads were taken for recomputes, and then corrected.
 
 
 @with_streams
@@ -132,18 +135,6 @@ def test_times_replace_the_cached_tokens_that_a_server_omits(is_streaming, tier,
     assert (spec.tiers.is_shared, spec.tiers.shared_sample_count) == (bool(tier), 16)
     expected = (HISTORY_TOKENS, compute_load_s(87e9)) if tier else (0, 0)
     assert predict_load(spec) == pytest.approx(expected, rel=0.25)
-
-
-@with_streams
-def test_unexpected_hits_are_corrected_in_the_samples_of_other_requests(is_streaming):
-    fleet = Fleet(SHARED_TIER, is_streaming)
-    for conversation in range(60):
-        fleet.send_turn(conversation, 0, 12.0)
-    fleet.has_index = False
-    for conversation in range(60):
-        fleet.send_turn(conversation, 1, 1.5)
-    fleet.advance_time(10.0)
-    assert fleet.get_spec().speed < 1.1
 
 
 @with_streams
