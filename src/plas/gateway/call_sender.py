@@ -48,6 +48,7 @@ class CallSender(ABC):
         The error `other_program` is the outcome only if `can_follow` accepts its program ID.
         """
         request.wait, request.model_name = self.wait, self.model_name
+        request.waits_for_admission = self.wait != Wait.NONE
 
         def handle_error(resume: Resume, error: Error) -> Callable[[], None] | None:
             if error.code == "other_program" and not (can_follow and can_follow(error.program_id)):

@@ -19,14 +19,24 @@ from plas.bench.simulator.program_waits import ProgramWaits
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.timeline import Sample
 from plas.bench.workload import PrefixPart, WorkloadCall, WorkloadProgram
-from plas.protocol.calls import CallState, Error, FinishProgram, ProgramRequest, Submit, Wait
+from plas.protocol.calls import (
+    CallState,
+    Error,
+    FinishProgram,
+    ProgramRequest,
+    Submit,
+    Unsubscribe,
+    Wait,
+)
 from plas.protocol.engines import SIMULATED_MODEL, Sampling
 from plas.protocol.segments import pack_segment
-from plas.runtime.config import ConfigError
+from plas.runtime.config import ConfigError, GatewaySettings
 
 CLIENT_PEER = 0
 MIN_RETRY_AFTER_S = 0.001
 MAX_RETRY_AFTER_S = 60.0
+ADMISSION_TIMEOUT_S = GatewaySettings().response_start_timeout_s
+"""A batch program waits for admission as long as an SDK's stream does."""
 MIN_OUTPUT_LIMIT_TOKENS = 4096
 """Policies can read `max_tokens`, so a call sets at least this to hide its output length."""
 
@@ -40,6 +50,8 @@ class _ProgramRun(msgspec.Struct, gc=False):
     """Missing results of each call that has several dependencies."""
     stored_id: str
     has_left: bool = False
+    admission_deadline: float = math.inf
+    """Finite from the first reply that the program waits for admission, until a rejection."""
     renamer: ProgramRenamer | None = None
 
 
@@ -67,6 +79,8 @@ class SimulatedClients:
         self._timers: list[tuple[float, int, _ProgramRun, WorkloadCall]] = []
         self._submitted: dict[int, tuple[_ProgramRun, WorkloadCall, Submit, float]] = {}
         """The program, call, request and submission time of each open request."""
+        self._unadmitted: dict[int, tuple[_ProgramRun, WorkloadCall, Submit]] = {}
+        """The requests that wait in the admission queue. A negative ID in `_timers` ends one."""
         self._sessions: dict[tuple[str, str], Session] = {}
         self._read_next_program()
 
@@ -83,7 +97,9 @@ class SimulatedClients:
             self._read_next_program()
         if timers and timers[0][0] <= now:
             _, request_id, run, call = heapq.heappop(timers)
-            if not run.has_left:
+            if request_id < 0:
+                self.resend_request(-request_id, now)
+            elif not run.has_left:
                 self._submit_call(request_id, run, call, now)
         self.next_event_at = self._next_arrival_s
         if timers and timers[0][0] < self._next_arrival_s:
@@ -121,11 +137,27 @@ class SimulatedClients:
             self._send_request(CLIENT_PEER, FinishProgram(0, 0, outcome.tenant, program_id), now)
         return self._settings.sends_finish
 
+    def handle_pending_admission(self, request_id: int, now: float) -> None:
+        run, call, request, _ = self._submitted.pop(request_id)
+        self.program_waits.remove_call((request.tenant, request.program_id), request.call_id, now)
+        self._unadmitted[request_id] = (run, call, request)
+        run.admission_deadline = min(run.admission_deadline, now + ADMISSION_TIMEOUT_S)
+        self._add_timer(run.admission_deadline, -request_id, run, call)
+
+    def resend_request(self, request_id: int, now: float) -> None:
+        """End a wait for admission like a gateway, at the shard's `Redirect` or at the deadline."""
+        if request_id in self._unadmitted:
+            run, call, request = self._unadmitted.pop(request_id)
+            unsubscribe = Unsubscribe(request_id, 0, request.tenant, request.program_id)
+            self._send_request(CLIENT_PEER, unsubscribe, now)
+            self._schedule_call(now, run, call)
+
     def handle_error(self, error: Error, now: float) -> None:
         run, call, request, _ = self._submitted.pop(error.request_id)
         if error.code != "program_rejected" and not error.retry_after_s:
             raise _build_call_error(run, call, error.message)
         self.program_waits.remove_call((request.tenant, request.program_id), request.call_id, now)
+        run.admission_deadline = math.inf
         run.outcome.refusal_count += 1
         self.sample.refusal_count += 1
         if self._settings.drops_refused and error.code == "program_rejected":
@@ -184,7 +216,12 @@ class SimulatedClients:
 
     def _schedule_call(self, due_at: float, run: _ProgramRun, call: WorkloadCall) -> None:
         self._request_count += 1
-        heapq.heappush(self._timers, (due_at, self._request_count, run, call))
+        self._add_timer(due_at, self._request_count, run, call)
+
+    def _add_timer(
+        self, due_at: float, request_id: int, run: _ProgramRun, call: WorkloadCall
+    ) -> None:
+        heapq.heappush(self._timers, (due_at, request_id, run, call))
         if due_at < self.next_event_at:
             self.next_event_at = due_at
 
@@ -211,6 +248,8 @@ class SimulatedClients:
             call.parent,
             call.depends_on,
             model_name=call.model or SIMULATED_MODEL,
+            is_batch=program.is_batch,
+            waits_for_admission=now < run.admission_deadline,
         )
         if run.renamer is not None:
             run.renamer.rename_request(request)

@@ -16,9 +16,10 @@ from plas.bench.simulator.takeover import ReplaceablePolicy, create_replaceable_
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample
 from plas.deploy.policies import create_policy
 from plas.engine.host.group import EngineGroup
-from plas.protocol.calls import CallState, Error
+from plas.protocol.calls import AdmissionPending, CallState, Error
 from plas.protocol.engines import CommandFrame, Hello, ReportFrame
 from plas.protocol.models import ModelEntry, ModelTable
+from plas.protocol.moves import Redirect
 from plas.protocol.routing import build_program_key
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.scheduler.core.shard import Shard
@@ -123,6 +124,10 @@ class ShardSimulation:
                     self._needs_commit |= self._clients.handle_result(message, now)
                 elif type(message) is Error:
                     self._clients.handle_error(message, now)
+                elif type(message) is AdmissionPending:
+                    self._clients.handle_pending_admission(message.request_id, now)
+                elif type(message) is Redirect:
+                    self._clients.resend_request(message.request_id, now)
             self.group.flush(now)
             if not self._needs_commit:
                 return

@@ -16,6 +16,7 @@ from plas.protocol.calls import (
 )
 from plas.protocol.routing import build_program_key, split_program_key
 from plas.scheduler.core.abandoned import AbandonedCalls
+from plas.scheduler.core.admission_queue import AdmissionQueue
 from plas.scheduler.core.call_index import CallIndex, decode_entries, list_call_keys
 from plas.scheduler.core.client_connections import ClientConnections
 from plas.scheduler.core.commits import CommitQueue
@@ -55,6 +56,7 @@ class ProgramLoader:
         programs: Programs,
         call_index: CallIndex,
         waiters: Waiters,
+        admission_queue: AdmissionQueue,
         abandoned: AbandonedCalls,
         guard: SlotGuard | None,
         serve_request: Callable[[int, ProgramRequest, Program, float], None],
@@ -67,6 +69,7 @@ class ProgramLoader:
         self._programs = programs
         self._call_index = call_index
         self._waiters = waiters
+        self._admission_queue = admission_queue
         self._abandoned = abandoned
         self._guard = guard
         self._serve_request = serve_request
@@ -101,10 +104,12 @@ class ProgramLoader:
     def handle_disconnect(self, peer: int, now: float) -> None:
         for requests in self.loading.values():
             requests[:] = [entry for entry in requests if entry[0] != peer]
+        self._admission_queue.remove_peer(peer)
         for program in self._waiters.remove_peer(peer, now):
             self._programs.forget_if_unused(program)
 
     def _unsubscribe(self, peer: int, request: Unsubscribe, now: float) -> None:
+        self._admission_queue.remove_request(peer, request.request_id)
         if (program := self._waiters.unsubscribe(peer, request.request_id, now)) is not None:
             self._programs.forget_if_unused(program)
 

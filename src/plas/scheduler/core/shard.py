@@ -214,6 +214,7 @@ class Shard:
             aliases=self._aliases,
             prompt_cache=self.prompt_cache,
         )
+        self.admission_queue = admission.queue
         requests = RequestHandler(
             late_changes=self._late_changes,
             admission=admission,
@@ -234,6 +235,7 @@ class Shard:
             programs=programs,
             call_index=self.call_index,
             waiters=waiters,
+            admission_queue=admission.queue,
             abandoned=self._abandoned,
             guard=guard,
             serve_request=requests.serve_request,
@@ -431,6 +433,7 @@ class Shard:
         self._lookups.queue_remaining_reads()
         if len(self._commits.in_flight) < max_in_flight:
             self.pools.schedule(now)
+            self.admission_queue.poll(now)
             if self._log is not None:
                 batch = self._start_commit(self._log, now)
             elif self._commits.needs_commit():

@@ -176,6 +176,8 @@ class Attempts:
         program.prefill_tokens += prefill_tokens
         program.decode_tokens += decode_tokens
         counters.service_us += service_us
+        if program.is_batch:
+            counters.batch_service_us += service_us
         counters.prefill_tokens += prefill_tokens
         counters.decode_tokens += decode_tokens
         if attempt.call is not None:

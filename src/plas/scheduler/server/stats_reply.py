@@ -15,6 +15,7 @@ from plas.protocol.statistics import (
     LOAD_WINDOW_S,
     SLOWDOWN_WINDOW_S,
     TENANT_WINDOW_S,
+    BatchLoad,
     EngineStats,
     Histogram,
     Histograms,
@@ -143,16 +144,33 @@ class _Scope:
         statistics = (pool.statistics for pool in self._pools)
         return [item for pool in statistics for item in pool.list_intervals(window_s, self._now)]
 
+    def _list_queues(self) -> list[tuple[str, int]]:
+        """Return the tenant and the length of each admission queue."""
+        queues = self._shard.admission_queue.count_programs()
+        return [(tenant, count) for pool, tenant, count in queues if self._covers(pool.model)]
+
     def _measure_load(self) -> ShardLoad:
         intervals = self._list_intervals(LOAD_WINDOW_S)
         reasons = sum((interval.overload_counts for interval in intervals), Counter[str]())
         rates = [pool.statistics.measure_rates(self._now) for pool in self._pools]
+        capacity, service_rate, batch_rate = map(sum, zip(*rates, strict=True))
+        batch_programs = list(filter(attrgetter("is_batch"), self._programs))
         rejection_counts = sum((p.statistics.rejection_counts for p in self._pools), Counter[str]())
         return ShardLoad(
             state="overloaded" if reasons else "serving",
             overload_reason=max(reasons, key=reasons.__getitem__, default=None),
-            mean_capacity=sum(capacity for capacity, _, _ in rates),
-            service_rate=sum(service_rate for _, service_rate, _ in rates),
+            mean_capacity=capacity,
+            service_rate=service_rate,
+            batch=BatchLoad(
+                sum(count for _, count in self._list_queues()),
+                len(batch_programs),
+                sum(
+                    self._covers(c.member.model)
+                    for p in batch_programs
+                    for c in p.open_calls.values()
+                ),
+                batch_rate,
+            ),
             history_s=self._shard.statistics.measure_history_s(self._now),
             desired_engine_count=sum(
                 pool.policy.get_desired_engine_count() for pool in self._served_pools
@@ -196,6 +214,8 @@ class _Scope:
                 window.get_tenant(tenant).add(stats)
         for tenant, program_count in Counter(map(attrgetter("tenant"), self._programs)).items():
             window.get_tenant(tenant).live_program_count += program_count
+        for tenant, program_count in self._list_queues():
+            window.get_tenant(tenant).queued_program_count += program_count
         for program in filter(attrgetter("open_calls"), self._programs):
             stats = window.get_tenant(program.tenant)
             open_count = sum(self._covers(c.member.model) for c in program.open_calls.values())
@@ -214,7 +234,7 @@ class _Scope:
         stride = 1 + len(self._programs) // MAX_SAMPLED_PROGRAMS
         for program in self._programs[::stride]:
             pool, slowdown = self._shard.pools.by_model[program.get_member().model], None
-            if not self._covers(pool.model):
+            if program.is_batch or not self._covers(pool.model):
                 continue
             if program.open_calls:
                 slowdown = estimate_open_slowdown(program, pool.statistics.mean_call_s, self._now)
