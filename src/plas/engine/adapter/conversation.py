@@ -57,6 +57,17 @@ _content_decoder = msgspec.json.Decoder(list[_ContentPart])
 _options_decoder = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
 
+class AdaptedPrefix(msgspec.Struct, gc=False):
+    """What `adapt_conversation` has made of the leading turns of a prompt. It changes in place."""
+
+    server_traits: tuple[object, ...] = ()
+    items: list[msgspec.Raw] = []
+    """The leading `Conversation.messages`."""
+    adapted_messages: list[msgspec.Raw] = []
+    outlines: bytes = b"[]"
+    """The parts of those messages that affect the options and the tools of a request."""
+
+
 class Conversation(msgspec.Struct, gc=False):
     messages: list[msgspec.Raw] = []
     """Each item is one JSON object, or several that are separated by commas."""
@@ -68,7 +79,9 @@ class Conversation(msgspec.Struct, gc=False):
     """An upper bound of the server's count, or None if the prompt has a media part."""
     has_media_uuid: bool = False
     needs_adaptation: bool = False
-    """A message has a `TranslatedMessage.source_api`, or `disables_thinking` is set."""
+    """A message has a `TranslatedMessage.source_api`."""
+    adapted_prefix: AdaptedPrefix = msgspec.field(default_factory=AdaptedPrefix)
+    """The prompts that extend one another share it."""
     disables_thinking: bool = False
     max_output_tokens: int | None = None
     """What `Limits.context_tokens` leaves after the prompt, if the server would exceed that."""
@@ -132,6 +145,7 @@ class AssembledPrompt(msgspec.Struct, gc=False):
     has_media: bool = False
     has_media_uuid: bool = False
     needs_adaptation: bool = False
+    adapted_prefix: AdaptedPrefix = msgspec.field(default_factory=AdaptedPrefix)
     new_bytes: int = 0
     """The memory that it does not share with its base."""
 
@@ -154,6 +168,8 @@ def extend_prompt(base: AssembledPrompt, parts: list[PromptPart]) -> AssembledPr
         if part.output is not None:
             _append_output(prompt, part.output)
     prompt.item_count = len(prompt.shared_messages)
+    if prompt.needs_adaptation:  # `adapted_prefix` gets a copy of the messages.
+        prompt.new_bytes += prompt.new_bytes if base.needs_adaptation else prompt.message_bytes
     return prompt
 
 
@@ -166,9 +182,9 @@ def build_conversation(prompt: AssembledPrompt, options: bytes) -> Conversation:
         _options_decoder.decode(options) if options else {},
         has_media_uuid=prompt.has_media_uuid,
         needs_adaptation=prompt.needs_adaptation,
+        adapted_prefix=prompt.adapted_prefix,
     )
-    if conversation.options.pop(DISABLE_THINKING_OPTION, None) is not None:
-        conversation.disables_thinking = conversation.needs_adaptation = True
+    conversation.disables_thinking = bool(conversation.options.pop(DISABLE_THINKING_OPTION, None))
     # A token covers at least one byte of text. The size of a media part bounds nothing.
     if not (prompt.has_media or prompt.has_media_uuid):
         json_bytes = prompt.json_bytes + len(options) + len(prompt.tools or b"")

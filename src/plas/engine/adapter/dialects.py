@@ -3,12 +3,14 @@
 Each step takes and returns decoded chat messages. See journal/gateway-prompt-fidelity.md.
 """
 
+import operator
 from collections.abc import Iterator
+from itertools import chain
 from typing import Any
 
 import msgspec
 
-from plas.engine.adapter.conversation import Conversation, InvalidPromptError
+from plas.engine.adapter.conversation import AdaptedPrefix, Conversation, InvalidPromptError
 from plas.engine.adapter.server_info import ServerInfo
 from plas.protocol.chat import ChatMessage
 from plas.protocol.translation import (
@@ -21,15 +23,82 @@ from plas.protocol.translation import (
 _Object = dict[str, Any]
 
 _HOST_FIELDS = TranslatedMessage.__struct_fields__[len(ChatMessage.__struct_fields__) :]
+_OUTLINE_FIELDS: tuple[str, ...] = ("reasoning_effort", "tool_changes")
+_INPUT_ROLES = ("user", "tool")
 _encode = msgspec.json.encode
 
 
 def adapt_conversation(conversation: Conversation, info: ServerInfo) -> Conversation:
     """Return a copy without the fields of `TranslatedMessage`. Raises `InvalidPromptError`."""
-    messages = msgspec.json.decode(b"[%b]" % b",".join(conversation.messages))
-    messages = _remove_cleared_messages(messages)
-    options = conversation.options | _collect_options(messages, conversation, info)
-    tools = _apply_tool_changes(conversation.tools, messages, info)
+    if not conversation.needs_adaptation:
+        options = conversation.options | _collect_options([], conversation, info)
+        return msgspec.structs.replace(conversation, options=options)
+    prefix = conversation.adapted_prefix
+    messages = _remove_cleared_messages(_update_prefix(prefix, conversation.messages, info))
+    outlines = msgspec.json.decode(prefix.outlines) + messages
+    return msgspec.structs.replace(
+        conversation,
+        options=conversation.options | _collect_options(outlines, conversation, info),
+        tools=_apply_tool_changes(conversation.tools, outlines, info),
+        messages=prefix.adapted_messages + _adapt_messages(messages, info),
+    )
+
+
+def _update_prefix(
+    prefix: AdaptedPrefix, items: list[msgspec.Raw], info: ServerInfo
+) -> list[_Object]:
+    """Make `prefix` cover the `items` before their last turn, and return the other messages.
+
+    No step looks across the start of a turn, so a follow-up need not adapt its history again.
+    """
+    traits = (info.kind, info.rejects_images, info.renders_inline_system)
+    is_reusable = traits == prefix.server_traits and all(map(operator.is_, prefix.items, items))
+    groups = _decode_items(items[len(prefix.items) :]) if is_reusable else []
+    if not (starts := _find_turn_starts(groups)) or (prefix.items and starts[0]):
+        groups = _decode_items(items) if prefix.items or not groups else groups
+        prefix.items, prefix.adapted_messages, prefix.outlines = [], [], b"[]"
+        prefix.server_traits, starts = traits, _find_turn_starts(groups)
+    end = starts[-1] if starts else 0
+    messages = [item for item in chain(*groups[:end]) if not item.get("is_turn_scoped")]
+    if not messages or messages[-1]["role"] == "assistant":
+        return list(chain(*groups))
+    outlines = _encode(_outline_messages(msgspec.json.decode(prefix.outlines) + messages))
+    prefix.adapted_messages += _adapt_messages(messages, info)
+    prefix.items += items[len(prefix.items) : len(prefix.items) + end]
+    prefix.outlines = outlines
+    return list(chain(*groups[end:]))
+
+
+def _decode_items(items: list[msgspec.Raw]) -> list[list[_Object]]:
+    return [msgspec.json.decode(b"[%b]" % item) for item in items]
+
+
+def _find_turn_starts(groups: list[list[_Object]]) -> list[int]:
+    """Return the index of each group that starts with an output, which an input follows."""
+    indexes, has_input = [], False
+    for index, group in reversed(list(enumerate(groups))):
+        has_input = has_input or any(message["role"] in _INPUT_ROLES for message in group)
+        if has_input and group[0]["role"] == "assistant" and not group[0].get("is_turn_scoped"):
+            indexes.append(index)
+    return indexes[::-1]
+
+
+def _outline_messages(messages: list[_Object]) -> list[_Object]:
+    """Keep what `_collect_options` and `_apply_tool_changes` read."""
+    outlines, has_messages_api = [], False
+    for message in messages:
+        api, parts = message.get("source_api"), message.get("content")
+        outline = {key: message[key] for key in _OUTLINE_FIELDS if key in message}
+        parts = parts if api and isinstance(parts, list) else ()
+        if references := [part for part in parts if part.get("type") == "tool_reference"]:
+            outline["content"] = references
+        if outline or (api == "messages" and not has_messages_api):
+            outlines.append(outline | {"source_api": api})
+            has_messages_api |= api == "messages"
+    return outlines
+
+
+def _adapt_messages(messages: list[_Object], info: ServerInfo) -> list[msgspec.Raw]:
     messages = list(_adapt_tool_results(messages, info))
     messages = _place_system_messages(_adapt_outputs(messages, info), info)
     for message in messages:
@@ -37,16 +106,11 @@ def adapt_conversation(conversation: Conversation, info: ServerInfo) -> Conversa
             for name in _HOST_FIELDS:
                 if (name, info.kind) != ("phase", "sglang"):
                     message.pop(name, None)
-    return msgspec.structs.replace(
-        conversation,
-        messages=[msgspec.Raw(_encode(message)) for message in messages],
-        tools=tools,
-        options=options,
-    )
+    return [msgspec.Raw(_encode(message)) for message in messages]
 
 
 def _remove_cleared_messages(messages: list[_Object]) -> list[_Object]:
-    inputs = [index for index, item in enumerate(messages) if item["role"] in ("user", "tool")]
+    inputs = [index for index, item in enumerate(messages) if item["role"] in _INPUT_ROLES]
     end = inputs[-1] if inputs else 0
     return [item for item in messages[:end] if not item.get("is_turn_scoped")] + messages[end:]
 

@@ -50,9 +50,9 @@ def _insert_marker(body: dict[str, Any], marker: str) -> None:
         message = msgspec.json.decode(first_message)
         if message["role"] in ("system", "developer"):
             message["content"] = _prepend_text(f"{marker}\n", message.get("content") or "")
-            messages[:1] = [message, *later_messages]
+            messages[:1] = [msgspec.Raw(msgspec.json.encode(message)), *later_messages]
             return
-    messages.insert(0, {"role": "system", "content": marker})
+    messages.insert(0, msgspec.Raw(msgspec.json.encode({"role": "system", "content": marker})))
 
 
 def _prepend_text(text: str, content: str | list[dict[str, Any]]) -> str | list[dict[str, Any]]:

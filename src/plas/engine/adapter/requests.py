@@ -1,6 +1,6 @@
 """Encodes a chat completions request with the parameters in which the kinds of servers differ."""
 
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 
@@ -14,6 +14,9 @@ from plas.engine.adapter.conversation import (
 from plas.engine.adapter.dialects import adapt_conversation
 from plas.engine.adapter.isolation import isolate_media_cache, isolate_prefix_cache
 from plas.engine.adapter.server_info import ServerInfo
+
+_PLACEHOLDER = b"\0"
+"""No valid JSON has this byte."""
 
 
 class Request(msgspec.Struct, gc=False):
@@ -30,14 +33,21 @@ class Request(msgspec.Struct, gc=False):
     """A server's parsers read a stream differently, so this must be the client's own choice."""
 
 
-@raise_as_invalid_prompt()
 def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) -> bytes:
-    """Return the JSON body, or raise `InvalidPromptError`.
+    """Return the JSON body, or raise `InvalidPromptError`."""
+    return b"".join(encode_request_pieces(request, info, tenant_salt))
+
+
+@raise_as_invalid_prompt()
+def encode_request_pieces(
+    request: Request, info: ServerInfo, tenant_salt: str | None
+) -> list[bytes]:
+    """Return the pieces of the JSON body, which share the memory of the messages.
 
     Requests with different values of `tenant_salt` share no cache.
     """
     conversation = request.conversation
-    if conversation.needs_adaptation:
+    if conversation.needs_adaptation or conversation.disables_thinking:
         conversation = adapt_conversation(conversation, info)
     messages = list(conversation.messages)
     if conversation.has_media_uuid and tenant_salt is not None:
@@ -78,7 +88,13 @@ def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) 
                 "this server has no `cache_salt` to separate the tenants' text completions"
             )
         isolate_prefix_cache(body, info, tenant_salt)
-    return msgspec.json.encode(body)
+    if not (messages := body.get("messages", [])):
+        return [msgspec.json.encode(body)]
+    body["messages"] = [msgspec.Raw(_PLACEHOLDER)]
+    pieces = [b","] * (2 * len(messages) + 1)
+    pieces[0], pieces[-1] = msgspec.json.encode(body).split(_PLACEHOLDER)
+    pieces[1::2] = cast("list[bytes]", messages)  # A socket takes any buffer.
+    return pieces
 
 
 @raise_as_invalid_prompt()

@@ -1,0 +1,62 @@
+"""When a host stops keeping the prompts of a shard's programs."""
+
+import pytest
+from msgspec.structs import replace
+
+from plas.engine.host.group import EngineGroup
+from plas.engine.host.prompt_cache import ENTRY_OVERHEAD_BYTES, PromptCache
+from plas.protocol.engines import CommandFrame, DropPrompts
+from plas.protocol.settings import HOST_LEASE_S
+from tests.engine.server_harness import Harness
+from tests.engine.test_group import build_dispatch
+
+DISPATCH = build_dispatch(0, 7)
+FOLLOW_UP = replace(DISPATCH, attempt_id=8, base_attempt_id=7)
+
+
+def build_frame(generation, number, *commands):
+    return CommandFrame(0, 1, generation, number, 0.0, list(commands))
+
+
+@pytest.mark.parametrize(
+    "end_retention",
+    [
+        lambda group: group.handle_frame(build_frame(1, 2, DropPrompts("t", "p")), 0.0),
+        lambda group: group.handle_frame(build_frame(1, 3), 0.0),
+        lambda group: group.handle_frame(build_frame(2, 0), 0.0),
+        lambda group: group.handle_owner_change(False, 0.0),
+        lambda group: group.tick(HOST_LEASE_S + 1),
+    ],
+    ids=["command", "lost frame", "new generation", "disconnect", "silence"],
+)
+def test_prompt_is_dropped_unless_a_deletion_would_reach_the_host(end_retention):
+    cache = PromptCache(1 << 20)
+    group = EngineGroup(0, "host", 1, 1.0, lambda _: None, prompts=cache)
+    group.add_engine(Harness().engine, 0.0)
+    group.handle_frame(build_frame(1, 0), 0.0)
+    group.handle_frame(build_frame(1, 1, DISPATCH), 0.0)
+    cache.add_prompt(DISPATCH, "prompt", 100)
+    assert cache.find_base(FOLLOW_UP) == "prompt"
+    end_retention(group)
+    cache.add_prompt(DISPATCH, "prompt that arrives late", 100)
+    assert (cache.find_base(FOLLOW_UP), cache.cached_bytes) == (None, 0)
+
+
+@pytest.mark.parametrize("fields", [{"tenant": "other"}, {"program_id": "other"}])
+def test_prompt_is_the_base_only_of_its_own_program(fields):
+    cache = PromptCache(1 << 20)
+    cache.open_program("shard", DISPATCH)
+    cache.add_prompt(DISPATCH, "prompt", 100)
+    cache.open_program("shard", other := replace(FOLLOW_UP, **fields))
+    assert cache.find_base(other) is None
+
+
+def test_least_recently_used_program_is_evicted():
+    cache = PromptCache(2 * (2 * ENTRY_OVERHEAD_BYTES + 10_000))
+    dispatches = [replace(DISPATCH, program_id=name, base_attempt_id=7) for name in "abc"]
+    for dispatch in dispatches:
+        cache.open_program("shard", dispatch)
+        cache.add_prompt(dispatch, dispatch.program_id, 10_000)
+        cache.mark_used(dispatches[0])
+        assert cache.cached_bytes <= cache.max_bytes
+    assert list(map(cache.find_base, dispatches)) == ["a", None, "c"]
