@@ -15,6 +15,7 @@ from plas.scheduler.server.server_assigner import SETTLE_TIME_S
 from tests.discovery.sources import MockApiServer, MockDnsServer, build_pod, run_in_thread
 from tests.engine.helpers import TIMEOUT_S, wait_until
 from tests.engine.mock_server import MockServer, build_text
+from tests.engine.rank_server import RankServer
 from tests.operations.helpers import AUTH_TABLE, get_response, run_plas
 from tests.operations.separate_roles import SeparateRoles
 
@@ -30,8 +31,8 @@ class DiscoveringFleet(SeparateRoles):
         self.write_volume(f'model = "mock"\n{AUTH_TABLE}')
         self.start_cell()
 
-    def add_server(self, address):
-        server = self.servers[address] = MockServer(self.server_port, address)
+    def add_server(self, address, server_type=MockServer):
+        server = self.servers[address] = server_type(self.server_port, address)
         server.start()
         self.callback(server.stop)
         self.source.add_address(address)
@@ -247,3 +248,25 @@ def test_unusable_options_end_the_host(tmp_path, options, message):
         roles.write_volume("")
         result = run_plas("engine", "--config", roles.config_path, *options, env={})
     assert (result.returncode, message in result.stderr) == (2, True), result.stderr
+
+
+@selector_only
+def test_ranks_of_a_discovered_server_join_and_drain_together(fleet):
+    fleet.start_host("host")
+    old_server = fleet.add_server("127.0.0.2", RankServer)
+    wait_until(lambda: fleet.count_engines() == 3)
+    old_server.token_limit = 5
+    with ThreadPoolExecutor() as executor:
+        try:
+            streams = [executor.submit(fleet.stream_text, 10) for _ in range(3)]
+            wait_until(lambda: sum("task" in str(body) for body in old_server.requests) == 3)
+            fleet.add_server("127.0.0.3", RankServer)
+            wait_until(lambda: fleet.count_engines() == 6)
+            fleet.source.remove_address("127.0.0.2")
+            wait_until(lambda: fleet.count_engines() == 3)
+        finally:
+            old_server.token_limit = None
+        assert [stream.result() for stream in streams] == [build_text(0, 10)] * 3
+    wait_until(lambda: f"released server {old_server.url}" in fleet.read_log("host"))
+    assert sum("task" in str(body) for body in old_server.requests) == 3
+    assert not fleet.fetch_status()["missing_servers"]

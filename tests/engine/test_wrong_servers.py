@@ -99,10 +99,11 @@ def test_server_that_rejects_the_probe_rejoins_after_a_timeout(monkeypatch):
 
     monkeypatch.setattr(driver, "send_plain_probe", reject_probe)
     host = SimpleNamespace(count_model_engines=lambda _model: 1)
-    settings = SimpleNamespace(url="http://127.0.0.1:1", api_key=None)
-    server_driver = driver.ServerDriver(host, None, spec=None, settings=settings, model=None)
+    engine_driver = driver.EngineDriver(host, None, spec=None, url="", model=None, find_target=None)
     info = SimpleNamespace(model="m")
-    confirm_recovery = partial(server_driver._confirm_recovery, info, ProbeRejectedError("first"))
+    confirm_recovery = partial(
+        engine_driver._confirm_recovery, None, info, ProbeRejectedError("first")
+    )
     with pytest.raises(ProbeRejectedError):
         asyncio.run(confirm_recovery(driver.REJECTED_PROBE_TIMEOUT_S - 1))
     asyncio.run(confirm_recovery(driver.REJECTED_PROBE_TIMEOUT_S))

@@ -7,6 +7,7 @@ router can be measured in front of them. Changed keys and limits apply without a
 
 import argparse
 import asyncio
+import itertools
 import random
 import socket
 from collections.abc import Callable
@@ -169,8 +170,8 @@ async def _run_host(
     servers = None
     if arguments.server_url or source:
         # The adapter loads NumPy and ZeroMQ, which a host of simulated engines does not need.
-        from plas.engine.adapter.driver import ServerDriver
         from plas.engine.adapter.fleet_model import FleetModel
+        from plas.engine.adapter.server_driver import ServerDriver
         from plas.engine.discovery.servers import DiscoveredServers
 
         model = FleetModel(arguments.server_model, host.list_fleet_models)
@@ -180,9 +181,14 @@ async def _run_host(
             settings = build_server_settings(arguments, url)
             return ServerDriver(host, config, spec=spec, settings=settings, model=model)
 
-        drivers: list[ServerDriver | DiscoveredServers] = [
-            create_driver(config, index, url) for index, url in enumerate(arguments.server_url)
-        ]
+        def update_expected_servers() -> None:
+            engines = (driver.list_engines().items() for driver in listed_drivers)
+            host.set_expected_servers(dict(itertools.chain(*engines)))
+
+        listed_drivers = [create_driver(config, *item) for item in enumerate(arguments.server_url)]
+        for driver in listed_drivers:
+            driver.on_rank_change = update_expected_servers
+        drivers: list[ServerDriver | DiscoveredServers] = [*listed_drivers]
         if source:
             timeout_s = arguments.drain_timeout_s
             servers = DiscoveredServers(host, config, source, create_driver, timeout_s)

@@ -27,8 +27,10 @@ from plas.launcher.migration import migrate_local_stores, plan_former_cells
 from plas.launcher.new_stores import check_new_stores
 from plas.launcher.readiness import (
     count_expected_engines,
+    count_ranks_per_server,
     fetch_models,
     has_configured_models,
+    have_all_servers_enrolled,
     have_replacements_started,
     is_serving,
 )
@@ -279,6 +281,7 @@ class Launcher:
             "all engines",
             lambda client: (
                 has_engines(client, count_expected_engines(client, self._plan), True)
+                and have_all_servers_enrolled(client, self._plan)
                 and self._has_configured_models(client)
             ),
             SERVER_ENROLMENT_TIMEOUT_S if self._plan.topology.server_urls else math.inf,
@@ -332,11 +335,13 @@ class Launcher:
             retired_names = [name for name, model in settings.models.items() if model.retired]
             check_implicit_retirement(removed_names, retired_names)
         previous_plan = self._plan
+        with self._create_client() as client:
+            ranks_per_server = count_ranks_per_server(client, previous_plan)
         self._adopt_cluster(cluster, previous_plan)
         self._supervisor.start_children(self._plan.processes)
         self._supervise_until(
             lambda client: have_replacements_started(
-                client, previous_plan, self._plan, self._servers.by_url
+                client, previous_plan, self._plan, self._servers.by_url, ranks_per_server
             ),
             NEW_PROCESS_TIMEOUT_S,
         )

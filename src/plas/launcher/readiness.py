@@ -1,6 +1,7 @@
 """Asks the gateways of a local cluster whether it has the planned engines and models."""
 
 from collections.abc import Iterable
+from contextlib import suppress
 from typing import Any
 
 import httpx
@@ -55,10 +56,35 @@ def has_configured_models(client: httpx.Client, url: str, config: ClusterConfig)
     return bool(models) and is_config_applied(ModelTable(1, models), config)
 
 
+def have_all_servers_enrolled(client: httpx.Client, plan: ClusterPlan) -> bool:
+    """A count of engines does not show this, because a server can have several ranks."""
+    try:
+        missing_urls = _list_missing_urls(fetch_cluster_status(client, plan.url))
+    except httpx.HTTPError:
+        return False
+    return all(map(missing_urls.isdisjoint, plan.topology.server_urls.values()))
+
+
+def count_ranks_per_server(client: httpx.Client, plan: ClusterPlan) -> float:
+    """Return the mean number of engines of a server of `plan`, or 1 if that is unknown."""
+    with suppress(httpx.HTTPError):
+        if server_count := sum(map(len, plan.topology.server_urls.values())):
+            status = fetch_cluster_status(client, plan.url)
+            return max(1.0, float(status["engine_count"]) / server_count)
+    return 1.0
+
+
 def have_replacements_started(
-    client: httpx.Client, previous: ClusterPlan, plan: ClusterPlan, answered_urls: Iterable[str]
+    client: httpx.Client,
+    previous: ClusterPlan,
+    plan: ClusterPlan,
+    answered_urls: Iterable[str],
+    ranks_per_server: float,
 ) -> bool:
-    """Return whether the new engine hosts serve in every cell from which `plan` removes a host."""
+    """Return whether the new engine hosts serve in every cell from which `plan` removes a host.
+
+    `ranks_per_server` is that of `previous`.
+    """
     removed = [previous.placements[name] for name in previous.placements.keys() - plan.placements]
     added = [plan.placements[name] for name in plan.placements.keys() - previous.placements]
     replaced = {(p.cell, p.model) for p in removed if p.engine_count}
@@ -69,11 +95,20 @@ def have_replacements_started(
         urls = {url for p in plan.placements.values() if p.cell == cell for url in p.server_urls}
         absent_urls = {url for host in hosts for url in host.server_urls}
         absent_urls -= urls.intersection(answered_urls)
-        counts = (host.engine_count - len(absent_urls & set(host.server_urls)) for host in hosts)
+        counts = (
+            (host.engine_count - len(absent_urls & set(host.server_urls)))
+            * (1 if host in added else ranks_per_server)
+            for host in hosts
+        )
         try:
             status = fetch_cluster_status(client, plan.url, cell)
         except httpx.HTTPError:
             return False
-        if status["engine_count"] < sum(counts):
+        if status["engine_count"] < int(sum(counts)) or _list_missing_urls(status) - absent_urls:
             return False
     return True
+
+
+def _list_missing_urls(status: dict[str, Any]) -> set[str]:
+    """Return the servers of which any rank does not serve."""
+    return {url.partition("#")[0] for urls in status["missing_servers"].values() for url in urls}

@@ -188,8 +188,13 @@ class _ResponseParser(_Buffer):
 class ServerClient:
     """Its methods raise `ServerError`."""
 
-    def __init__(self, url: str, api_key: str | None) -> None:
-        headers = {"Authorization": f"Bearer {api_key.strip()}"} if api_key else {}
+    def __init__(
+        self, url: str, api_key: str | None, headers: dict[str, str] | None = None
+    ) -> None:
+        headers = {
+            "Authorization": f"Bearer {api_key.strip()}" if api_key else "",
+            **(headers or {}),
+        }
         self.pool = ConnectionPool(url.rstrip("/").removesuffix("/v1"), headers)
 
     async def fetch(

@@ -70,7 +70,7 @@ class _ModelList(msgspec.Struct):
     data: list[Model]
 
 
-class _KvEventSource(msgspec.Struct):
+class KvEventSource(msgspec.Struct):
     endpoint: str
 
 
@@ -228,7 +228,7 @@ async def _complete_probe(client: ServerClient, body: bytes) -> Completion:
     return completion
 
 
-async def _fetch_optional(client: ServerClient, path: str) -> bytes:
+async def fetch_optional(client: ServerClient, path: str) -> bytes:
     """Return an empty body if the server, or a proxy in front of it, does not serve `path`."""
     try:
         return await client.fetch(path)
@@ -238,23 +238,19 @@ async def _fetch_optional(client: ServerClient, path: str) -> bytes:
         return b""
 
 
-async def _fetch_document(
+async def fetch_document(
     client: ServerClient, path: str, document_type: type[_Document]
 ) -> _Document | None:
     with contextlib.suppress(msgspec.DecodeError, UnicodeError):
-        return msgspec.json.decode(await _fetch_optional(client, path), type=document_type)
+        return msgspec.json.decode(await fetch_optional(client, path), type=document_type)
     return None
 
 
 async def _inspect_vllm(client: ServerClient, info: ServerInfo) -> None:
     info.priority_sign = 1
-    info.cache_tokens = parse_vllm_cache_tokens(await _fetch_optional(client, "/metrics"))
-    sources = await _fetch_document(client, "/kv_event_sources", dict[str, _KvEventSource])
-    if sources and len(sources) > 1:
-        info.warnings.append(
-            "has several data-parallel ranks, so calls cannot be placed by cache; give each rank "
-            "its own URL with --data-parallel-external-lb"
-        )
+    info.cache_tokens = parse_vllm_cache_tokens(await fetch_optional(client, "/metrics"))
+    sources = await fetch_document(client, "/kv_event_sources", dict[str, KvEventSource])
+    if sources and len(sources) > 1:  # `is_rank_selectable` has warned of these ranks.
         return
     for source in (sources or {}).values():
         info.kv_event_endpoint = resolve_event_endpoint(source.endpoint, client.pool.hostname)
@@ -291,9 +287,9 @@ def resolve_event_endpoint(endpoint: str, hostname: str) -> str | None:
 
 
 async def _inspect_sglang(client: ServerClient, info: ServerInfo) -> None:
-    if model := await _fetch_document(client, "/model_info", _SglangModel):
+    if model := await fetch_document(client, "/model_info", _SglangModel):
         info.rejects_images = not model.has_image_understanding
-    document = await _fetch_document(client, "/server_info", _SglangInfo)
+    document = await fetch_document(client, "/server_info", _SglangInfo)
     if document is None:
         return
     info.disabled_thinking_effort = SGLANG_DISABLED_EFFORTS.get(document.reasoning_parser or "")
@@ -312,7 +308,7 @@ async def _inspect_sglang(client: ServerClient, info: ServerInfo) -> None:
 
 
 async def _inspect_llama_cpp(client: ServerClient, info: ServerInfo) -> None:
-    if properties := await _fetch_document(client, "/props", _LlamaProperties):
+    if properties := await fetch_document(client, "/props", _LlamaProperties):
         info.max_num_seqs = properties.total_slots
         if info.context_tokens:
             info.cache_tokens = properties.total_slots * info.context_tokens

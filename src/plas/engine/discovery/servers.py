@@ -8,7 +8,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from plas.engine.adapter.driver import ServerDriver
+from plas.engine.adapter.server_driver import ServerDriver
 from plas.engine.discovery.source import Source, follow_source
 from plas.engine.host.server import DRAIN_POLL_INTERVAL_S, EngineHost
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
@@ -29,6 +29,9 @@ class _Server:
     driver: ServerDriver
     expected_at: float
     is_released: asyncio.Event = field(default_factory=asyncio.Event)
+
+    def is_serving(self, serving_indexes: set[int]) -> bool:
+        return not serving_indexes.isdisjoint(self.driver.list_engines())
 
 
 class DiscoveredServers:
@@ -98,8 +101,8 @@ class DiscoveredServers:
     def _send_claim(self) -> None:
         if self._discovered_urls is None or self._host.is_draining:
             return
-        serving_indexes = self._host.get_serving_indexes()
-        serving_urls = [url for url, item in self._servers.items() if item.index in serving_indexes]
+        indexes = self._host.get_serving_indexes()
+        serving_urls = [url for url, item in self._servers.items() if item.is_serving(indexes)]
         urls = sorted(self._discovered_urls)
         self._host.send_claim(ServerClaim(self._host.name, urls, serving_urls, self._is_stopping))
 
@@ -113,12 +116,13 @@ class DiscoveredServers:
             self._servers[url] = _Server(index, driver, now + ENROLMENT_TIMEOUT_S)
             self._tasks.create_task(self._run_server(url, self._servers[url]))
         serving_indexes = self._host.get_serving_indexes()
+        expected_urls: dict[int, str] = {}
         for server in self._servers.values():
-            if server.index in serving_indexes:
+            if serving_indexes.issuperset(engines := server.driver.list_engines()):
                 server.expected_at = now
-        self._host.set_expected_servers(
-            {item.index: url for url, item in self._servers.items() if item.expected_at <= now}
-        )
+            if server.expected_at <= now:
+                expected_urls |= engines
+        self._host.set_expected_servers(expected_urls)
 
     async def _run_server(self, url: str, server: _Server) -> None:
         driver_task = self._tasks.create_task(server.driver.run())
