@@ -47,13 +47,14 @@ from plas.launcher.models import (
 )
 from plas.launcher.reload_status import SizeRequest
 from plas.launcher.server_models import ServerModels
-from plas.launcher.sizing import FleetSize, choose_fleet_size
+from plas.launcher.sizing import FleetSize, choose_fleet_size, choose_server_fleet_size
 from plas.launcher.topology import (
     DEFAULT_DATA_DIR,
     DEFAULT_PORT,
     LOOPBACK,
     Topology,
     choose_process_count,
+    count_usable_cores,
     split_evenly,
 )
 from plas.protocol.routing import choose_shard_count
@@ -140,9 +141,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     if arguments.server_url:
-        if (arguments.engine_hosts or 1) > 1 or (arguments.cells or 1) > 1:
-            raise ConfigError("--server-url allows only one cell, and one engine host per model")
-        arguments.engines, arguments.engine_hosts = len(arguments.server_url), 1
+        if (arguments.cells or 1) > 1:
+            raise ConfigError("--server-url allows only one cell")
+        arguments.engines = len(arguments.server_url)
     data_dir = arguments.data_dir.absolute()
     servers = ServerModels(arguments.server_url, os.environ.get(API_KEY_VARIABLE))
     with lock_cluster(data_dir) as lock_fd:
@@ -230,14 +231,21 @@ def parse_store_kind(store: str | None) -> StoreKind | None:
     return "url"
 
 
+def choose_size_by_rate(arguments: argparse.Namespace, cell_count: int) -> FleetSize | None:
+    """Return None for simulated engines without `--call-rate`."""
+    if urls := arguments.server_url:
+        return choose_server_fleet_size(len(urls), arguments.call_rate, count_usable_cores())
+    return choose_fleet_size(arguments.call_rate, cell_count) if arguments.call_rate else None
+
+
 def choose_layout(arguments: argparse.Namespace) -> tuple[int, int]:
     """Return the cells of a new cluster, and the shards of each."""
     cell_count, shard_count = arguments.cells or 1, 1
-    if arguments.call_rate:
-        if not (arguments.cells or arguments.server_url):
-            cell_count = min(choose_fleet_size(arguments.call_rate).cell_count, arguments.engines)
-        scheduler_count = choose_fleet_size(arguments.call_rate, cell_count).scheduler_count
-        shard_count = min(arguments.schedulers or scheduler_count, arguments.engines) // cell_count
+    if arguments.call_rate and not (arguments.cells or arguments.server_url):
+        cell_count = min(choose_fleet_size(arguments.call_rate).cell_count, arguments.engines)
+    if size := choose_size_by_rate(arguments, cell_count):
+        scheduler_count = arguments.schedulers or size.scheduler_count
+        shard_count = min(scheduler_count, arguments.engines) // cell_count
     default_count = max(shard_count, choose_shard_count(arguments.engines // cell_count))
     return cell_count, arguments.shards or default_count
 
@@ -350,9 +358,9 @@ def build_topology(
     if arguments.ledger:
         engine_arguments += ["--ledger-dir", str(data_dir / "ledger")]
     default_count = choose_process_count(engine_count, config.time_scale, cell_count)
-    defaults = FleetSize(cell_count, default_count, default_count, default_count)
-    if arguments.call_rate:
-        defaults = choose_fleet_size(arguments.call_rate, cell_count)
+    defaults = choose_size_by_rate(arguments, cell_count) or FleetSize(
+        cell_count, default_count, default_count, default_count
+    )
 
     def scale_count(count: int | None) -> int | None:
         """Keep an option's processes per cell when a resize has changed the number of cells."""

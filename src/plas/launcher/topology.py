@@ -127,19 +127,28 @@ class ClusterPlan:
             self.placements[next(names, None) or self._choose_name(role)] = placement
 
     def _place_server_hosts(self, previous: dict[str, Placement]) -> None:
-        """Keep the hosts whose servers all have the host's model, and add one for the others.
+        """Keep the hosts whose servers all have the host's model, and add hosts for the others.
 
         Each model has its own hosts, so that its load or its retirement affects no other model.
         """
         models = self.topology.server_urls.items()
+        server_count = sum(len(urls) for _, urls in models)
         for cell, (model, urls) in itertools.product(self._running_cells, models):
+            model_server_count = len(urls)
             for name, host in previous.items():
                 if host.cell == cell and host.server_urls and set(host.server_urls) <= set(urls):
                     self.placements[name] = replace(host, model=model)
                     urls = [url for url in urls if url not in host.server_urls]
-            if urls:
-                placement = Placement("engine", cell, len(urls), 0, model, tuple(urls))
+            share = len(urls) * self.topology.engine_host_count / max(1, server_count)
+            host_count, first_index = (
+                min(len(urls), math.ceil(share)),
+                model_server_count - len(urls),
+            )
+            for index in range(host_count):
+                host_urls = tuple(urls[index::host_count])
+                placement = Placement("engine", cell, len(host_urls), first_index, model, host_urls)
                 self.placements[self._choose_name("engine")] = placement
+                first_index += len(host_urls)
 
     def _place_engine_hosts(self, previous: dict[str, Placement]) -> None:
         """Keep the hosts that fit their model's share of a cell, and add hosts for the rest."""
