@@ -63,6 +63,7 @@ def test_rows_of_generated_call_ids_expire(build_harness, idle_timeout_s, has_ta
         harness.restart()
     advance_with_purges(harness, RETENTION_S)
     assert count_rows(harness) == [0, 0, 0, 0]
+    assert resubmit_call(harness, call_ids[0]) == "program_deleted"
     harness.program_id = "p"
     assert harness.send(calls.GetProgram)[0].code == "program_not_found"
     run_generated_call(harness)
@@ -70,15 +71,14 @@ def test_rows_of_generated_call_ids_expire(build_harness, idle_timeout_s, has_ta
     assert harness.send(calls.GetProgram)[0].call_count == 1
 
 
-@pytest.mark.parametrize("chosen_id", ["c0", "plas-" + 20 * "0"])
 @pytest.mark.parametrize("generated_count", [0, 3])
-def test_chosen_call_id_never_expires(harness, chosen_id, generated_count):
-    run_chosen_call(harness, chosen_id)
+def test_chosen_call_id_never_expires(harness, generated_count):
+    run_chosen_call(harness, "c0")
     for _ in range(generated_count):
         run_generated_call(harness)
     advance_with_purges(harness, 5 * RETENTION_S)
     assert count_rows(harness) == [1, 1, 0, 0]
-    assert resubmit_call(harness, chosen_id) == "program_deleted"
+    assert resubmit_call(harness, "c0") == "program_deleted"
 
 
 def test_chosen_program_id_never_expires(harness):

@@ -5,7 +5,7 @@ import re
 from hashlib import sha256
 
 from plas.gateway.http.exchange import HttpError
-from plas.protocol.call_keys import GENERATED_CALL_ID_PATTERN, GENERATED_CALL_ID_PREFIX
+from plas.protocol.call_keys import GENERATED_CALL_ID, GENERATED_CALL_ID_PREFIX
 
 MAX_ID_LENGTH = 256
 ID_PATTERN = r"^[^\x00-\x1f\x7f-\x9f]+$"
@@ -22,9 +22,6 @@ COMPLETION_PATHS = (MESSAGES_PATH, RESPONSES_PATH, CHAT_PATH, TEXT_PATH)
 
 # Surrogates stand for bytes that are not UTF-8.
 _find_invalid_character = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]").search
-_GENERATED_CALL_ID = re.compile(
-    f"{GENERATED_CALL_ID_PATTERN}(?:-({DERIVED_ID_PREFIX}[0-9a-f]{{16}}))?"
-)
 
 
 def is_valid_id(value: str) -> bool:
@@ -64,10 +61,6 @@ def generate_call_id(proxy_request_id: bytes | None = None) -> str:
     return GENERATED_CALL_ID_PREFIX + data.hex()
 
 
-def is_generated_call_id(call_id: str) -> bool:
-    return _GENERATED_CALL_ID.fullmatch(call_id) is not None
-
-
 def bind_call_id(call_id: str, root: str) -> str:
     """Return a form of the generated `call_id` from which `find_bound_root` recovers `root`."""
     bound_id = f"{call_id.partition(DERIVED_ID_PREFIX)[0].rstrip('-')}-{root}"
@@ -75,4 +68,4 @@ def bind_call_id(call_id: str, root: str) -> str:
 
 
 def find_bound_root(call_id: str) -> str | None:
-    return match[1] if (match := _GENERATED_CALL_ID.fullmatch(call_id)) else None
+    return match[1] if (match := GENERATED_CALL_ID.fullmatch(call_id)) else None

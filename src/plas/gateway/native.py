@@ -22,6 +22,7 @@ from plas.gateway.pending import Operation
 from plas.gateway.steps import run_steps
 from plas.gateway.submission.native import NativeSubmission, parse_session_hash
 from plas.protocol import calls
+from plas.protocol.call_keys import describe_expired_call, is_generated_call_id
 from plas.protocol.calls import Wait
 from plas.protocol.multiplex import ConnectionId
 
@@ -40,11 +41,13 @@ _encoder = msgspec.json.Encoder()
 
 
 class NativeOperation(Operation):
-    __slots__ = ("_exchange", "_program_id")
+    __slots__ = ("_exchange", "_program_id", "expiring_call_id")
 
     def __init__(self, exchange: Exchange, program_id: str) -> None:
         self._exchange = exchange
         self._program_id = program_id
+        self.expiring_call_id = ""
+        """The request's call ID, if retention can have removed every record of it."""
 
     def handle_reply(self, reply: calls.AnyReply) -> None:
         program_id = self._program_id
@@ -62,6 +65,8 @@ class NativeOperation(Operation):
         self._exchange.respond(status, _encoder.encode(response))
 
     def handle_error(self, error: HttpError) -> None:
+        if self.expiring_call_id and error.code in ("program_not_found", "call_not_found"):
+            error = HttpError(410, "program_deleted", describe_expired_call(self.expiring_call_id))
         send_error(self._exchange, error)
 
 
@@ -127,6 +132,9 @@ class NativeApi:
         if not isinstance(request, calls.GetResults | calls.GetProgram):
             request.model_name = _parse_model(exchange)
         owners, operation = self._owners, NativeOperation(exchange, request.program_id)
+        call_id = getattr(request, "call_id", "")
+        if self._gateway.config.retention_s is not None and is_generated_call_id(call_id):
+            operation.expiring_call_id = call_id
         cell, session_hash = owners.locate(request), parse_session_hash(exchange, request)
         owners.start(operation, cell, request, wait_s or math.inf, session_hash=session_hash)
         exchange.on_disconnect = partial(owners.cancel, operation)

@@ -5,6 +5,7 @@ determines its root, and with it the shard, so every submission of a call comput
 Stored data depends on these functions. See journal/call-index.md.
 """
 
+import re
 from collections.abc import Iterable
 from hashlib import blake2b
 
@@ -17,8 +18,21 @@ CALL_KEY_BYTES = 2 * DIGEST_BYTES
 ANY_CALL = b""
 """As the ID hash of a migrated key, matches every call ID that a client has chosen."""
 GENERATED_CALL_ID_PREFIX = "plas-"
-GENERATED_CALL_ID_PATTERN = f"{GENERATED_CALL_ID_PREFIX}[0-9a-f]{{20}}"
-"""Matches the start of each ID that a gateway gives to a call without one."""
+GENERATED_CALL_ID = re.compile(
+    f"{GENERATED_CALL_ID_PREFIX}[0-9a-f]{{20}}(?:-(prompt-[0-9a-f]{{16}}))?"
+)
+"""The ID that a gateway gives to a call without one. It can end with its program's root."""
+
+
+def is_generated_call_id(call_id: str) -> bool:
+    return GENERATED_CALL_ID.fullmatch(call_id) is not None
+
+
+def describe_expired_call(call_id: str) -> str:
+    return (
+        f"call {call_id!r} is no longer stored; only a gateway can give an ID of this form to a "
+        "new call"
+    )
 
 
 def get_root(program_key: str) -> str:

@@ -74,6 +74,7 @@ async def delete_tenant(deployment, tenant, agents):
                 program = history.get_program(call.program_id)
                 program.deletion_sent_at = min(program.deletion_sent_at, sent_at)
                 program.deletions.append(response.received_at)
+                program.confirmed_deletions.append((sent_at, response.received_at))
 
 
 class Agent:
@@ -81,6 +82,7 @@ class Agent:
         self._simulation, self._config = deployment.simulation, deployment.config
         self._rng = rng = self._simulation.create_rng(name)
         self.history = AgentHistory(name, rng.choice(TENANTS), rng.choice(KINDS))
+        self.history.has_retention = self._config.retention_s is not None
         self._client = HttpClient(deployment, self.history.tenant, rng)
         self._generated_share = rng.choice([0.0, 0.0, 0.5, 1.0])
         self._messages = []
@@ -147,9 +149,12 @@ class Agent:
         else:
             program.finish_sent_at = min(program.finish_sent_at, self._simulation.now)
             response = await self._client.fetch(Request("POST", f"{path}/finish"))
-        assert response.status in (200, 410), f"P1: program {program_id}: {response}"
-        if is_deletion or response.status == 410:
+        can_be_absent = self.history.can_forget(self.history.list_calls(program_id))
+        statuses = (200, 410, 404) if can_be_absent else (200, 410)
+        assert response.status in statuses, f"P1: program {program_id}: {response}"
+        if is_deletion or response.status != 200:
             program.deletions.append(response.received_at)
+            program.confirmed_deletions.append((response.sent_at, response.received_at))
         else:
             program.is_finished = True
 

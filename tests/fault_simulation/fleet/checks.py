@@ -32,7 +32,7 @@ def check_replies(history):
             f"P1: call {call.call_id} of {history.name} has the results {sorted(outcomes)}"
         )
         for reply in results:
-            deleted_at = history.get_program(reply.program_id).get_deleted_at()
+            deleted_at = history.get_deleted_at(call)
             assert reply.sent_at <= deleted_at, (
                 f"P1: program {reply.program_id} was deleted at {deleted_at:.3f} s, but call "
                 f"{call.call_id} got a result at {reply.sent_at:.3f} s"
@@ -41,14 +41,17 @@ def check_replies(history):
 
 def check_deletions(history, runs, retention_s):
     """Without a request, only a program that was unchanged for `retention_s` is deleted."""
-    for program_id, program in history.programs.items():
-        deleted_at = program.get_deleted_at()
-        if not program.deletions or program.deletion_sent_at < deleted_at:
+    for checked_call in (call for call in history.calls if call.program_id):
+        program_id, deleted_at = checked_call.program_id, history.get_deleted_at(checked_call)
+        program = history.get_program(program_id)
+        if deleted_at == math.inf or program.deletion_sent_at < deleted_at:
             continue
         assert retention_s, f"P1: program {program_id} was deleted without a request"
-        calls = [call for call in history.calls if call.program_id == program_id]
-        changed_at = max(call.first_sent_at for call in calls)
-        changed_at = max(changed_at, program.finish_sent_at if program.is_finished else 0.0)
+        calls, finished_at = [checked_call], 0.0
+        if not history.can_reuse(program_id):
+            calls = history.list_calls(program_id)
+            finished_at = program.finish_sent_at if program.is_finished else 0.0
+        changed_at = max(finished_at, *(call.first_sent_at for call in calls))
         assert deleted_at >= changed_at + retention_s, (
             f"retention: program {program_id} changed at {changed_at:.3f} s and was deleted by "
             f"{deleted_at:.3f} s, but retention_s is {retention_s}"
@@ -63,8 +66,7 @@ def check_deletions(history, runs, retention_s):
 def list_deleted_texts(history, before):
     """Return the agent's texts if every program that has ever held them was deleted `before`."""
     is_deleted = all(
-        call.program_id and history.get_program(call.program_id).get_deleted_at() < before
-        for call in history.calls
+        call.program_id and history.get_deleted_at(call) < before for call in history.calls
     )
     is_deleted &= bool(history.calls) and not history.has_unknown_calls
     if not (is_deleted or history.tenant_deleted_at < before):
@@ -89,7 +91,7 @@ async def check_restored_calls(client, history, backup, retention_s):
         if (result := call.find_result(backup.started_at)) is None:
             continue
         program = history.get_program(result.program_id)
-        expected_texts = [] if program.get_deleted_at() < backup.started_at else [result.text]
+        expected_texts = [] if history.get_deleted_at(call) < backup.started_at else [result.text]
         can_have_expired = retention_s and call.first_sent_at + retention_s < backup.ended_at
         if can_have_expired or program.deletion_sent_at < backup.ended_at:
             expected_texts.append(None)

@@ -48,6 +48,8 @@ class ProgramHistory:
     deletion_sent_at: float = math.inf
     deletions: list = field(default_factory=list)
     """When each reply that reported the program as deleted arrived."""
+    confirmed_deletions: list = field(default_factory=list)
+    """When each deletion that has succeeded was sent, and when its reply arrived."""
 
     def get_deleted_at(self):
         return min(self.deletions, default=math.inf)
@@ -64,6 +66,7 @@ class AgentHistory:
     """A request without a call ID had no reply, so an unknown program can hold the agent's text."""
 
     tenant_deleted_at: float = math.inf
+    has_retention: bool = False
 
     @property
     def marker(self):
@@ -72,3 +75,25 @@ class AgentHistory:
 
     def get_program(self, program_id):
         return self.programs.setdefault(program_id, ProgramHistory())
+
+    def list_calls(self, program_id):
+        return [call for call in self.calls if call.program_id == program_id]
+
+    def can_forget(self, calls):
+        """Return whether the tombstone of a program with only `calls` expires."""
+        is_inferred = self.kind not in ("native", "explicit")
+        return self.has_retention and is_inferred and all(call.is_generated for call in calls)
+
+    def can_reuse(self, program_id):
+        """Return whether a later program can have got the ID of an expired one."""
+        return self.can_forget(self.list_calls(program_id)[:1])
+
+    def get_deleted_at(self, call):
+        """Return when the client learned that the program of `call` was deleted."""
+        program = self.get_program(call.program_id)
+        if not self.can_reuse(call.program_id):
+            return program.get_deleted_at()
+        admitted_at = result.received_at if (result := call.find_result()) else math.inf
+        times = [reply.received_at for reply in call.replies if reply.text is None]
+        times += [end for start, end in program.confirmed_deletions if start >= admitted_at]
+        return min(times, default=math.inf)

@@ -210,7 +210,7 @@ class FleetScenario:
                 restore_backup(backup.directory, directory)
             except ConfigError as error:
                 raise AssertionError(f"backup: the restore failed: {error}") from error
-            config = replace(load_config(directory / CONFIG_FILE), retention_s=None)
+            config = replace(load_config(directory / CONFIG_FILE), retention_s=1e9)
             identity, first_port = read_identity(directory), 11_000 + 1000 * index
             restored = self.deployment_type(
                 self.simulation, directory, identity, config, first_port

@@ -23,14 +23,18 @@ from plas.gateway.identifiers import (
     PROXY_REQUEST_ID_HEADER,
     find_header_id,
     generate_call_id,
-    is_generated_call_id,
 )
 from plas.gateway.large_bodies import is_too_dense
 from plas.gateway.pending import Resubmitter
 from plas.gateway.prompts import PromptEncoder, encode_whole_prompt
 from plas.gateway.steps import Resume, Steps
 from plas.protocol import calls
-from plas.protocol.call_keys import compute_call_digest, compute_model_digest, get_root
+from plas.protocol.call_keys import (
+    compute_call_digest,
+    compute_model_digest,
+    get_root,
+    is_generated_call_id,
+)
 from plas.protocol.calls import GetCall, Submit, Wait
 from plas.protocol.routing import SUCCESSOR_SEPARATOR
 

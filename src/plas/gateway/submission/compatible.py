@@ -24,7 +24,7 @@ from plas.gateway.legacy import REUSE_CODES, deliver_duplicate_call, deliver_leg
 from plas.gateway.steps import Steps, run_steps
 from plas.gateway.submission.repeats import deliver_if_admitted, deliver_repeat
 from plas.gateway.tool_call_ids import decode_program_tag, find_program_tag
-from plas.protocol.call_keys import get_root
+from plas.protocol.call_keys import describe_expired_call, get_root, is_generated_call_id
 from plas.protocol.calls import Error, Submit
 from plas.protocol.chat import ChatMessage
 
@@ -193,6 +193,8 @@ class Submission(CompletionSender):
             if not self.has_generated_id:
                 yield from deliver_if_admitted(self, [submit.program_id])
                 yield from deliver_legacy_call(self, known_roots=[submit.program_id])
+                if is_generated_call_id(self.call_id):
+                    raise HttpError(410, "program_deleted", describe_expired_call(self.call_id))
             submit = yield from self._copy_parent_prompt(parent, submit)
         while True:
             can_follow = partial(self._can_follow, submit.program_id, can_try_source)

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import Any
 
 from plas.protocol import calls
-from plas.protocol.call_keys import get_root
+from plas.protocol.call_keys import describe_expired_call, get_root, is_generated_call_id
 from plas.protocol.calls import ProgramRequest, Wait
 from plas.protocol.engines import Poll
 from plas.protocol.routing import SESSION_SEPARATOR, build_stored_id
@@ -129,6 +129,8 @@ class RequestHandler:
                 _check_claimant(target, request.call_id, request.call_id)
             self._admission.record_resubmission(target, request, call, now)
             self._watch_call(target.tenant, target.program_id, call, waiter, now)
+        elif _repeats_expired_call(program, request):
+            raise RequestError("program_deleted", describe_expired_call(request.call_id))
         elif request.is_lookup:
             raise _build_unknown_call_error(target, request.call_id)
         elif self._abandoned.hold_retry(peer, request):
@@ -364,6 +366,13 @@ def _collides_with_explicit_program(program: Program, request: calls.Submit) -> 
     """Return whether only the text of its session ID relates `request` to `program`."""
     is_named_by_session = request.is_session_alias and not (request.is_lookup or request.parent)
     return is_named_by_session and program.call_count > 0 and not program.session_alias
+
+
+def _repeats_expired_call(program: Program, request: calls.Submit) -> bool:
+    """Return whether a client names a generated call ID, in the last program that can have it."""
+    is_guess = request.requires_program and not program.call_count
+    is_repeat = request.is_indexed or (bool(request.request_hash) and not is_guess)
+    return is_repeat and is_generated_call_id(request.call_id)
 
 
 def _has_namesake_call(program: Program, request: calls.Submit) -> bool:
