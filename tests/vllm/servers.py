@@ -10,9 +10,9 @@ VLLM_PROGRAM = Path(sys.prefix).parent / ".tools/vllm/bin/vllm"
 PARSER_ARGUMENTS = ("--enable-auto-tool-choice", "--tool-call-parser=hermes")
 
 
-def deploy_vllm(log_directory, *arguments, count=1, time_scale=1.0):
+def deploy_vllm(log_directory, *arguments, count=1, time_scale=1.0, preset="small-cache"):
     """Return a context manager of `Engines`. `arguments` are further options of `vllm serve`."""
     fleet = Fleet(
-        count, time_scale=time_scale, vllm_program=str(VLLM_PROGRAM), vllm_arguments=[*arguments]
+        count, preset, time_scale, vllm_program=str(VLLM_PROGRAM), vllm_arguments=[*arguments]
     )
     return deploy_engines(fleet, log_directory)

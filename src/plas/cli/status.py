@@ -10,6 +10,7 @@ import json
 import math
 import sys
 import time
+from collections.abc import Iterator
 from typing import Any
 
 import httpx
@@ -91,6 +92,18 @@ def fetch_current_status(client: httpx.Client, url: str) -> dict[str, Any]:
         time.sleep(POLL_INTERVAL_S)
 
 
+def describe_tiers(model: dict[str, Any]) -> Iterator[str]:
+    """Describe the loads of recent contexts. Metrics also have those of older ones."""
+    for kind, tier in model.get("tiers", {}).items():
+        if count := tier["engine_count"]:
+            slow_count = tier["slow_engine_count"]
+            yield (
+                f"{model['name']}: {kind} on {count:,} of {model['engine_count']:,} engines, "
+                f"{tier['hit_ratios'][0]:.0%} hits, {1e6 * tier['load_token_s'][0]:.1f} ms per "
+                "1,000 tokens" + f", {slow_count:,} slower than a recompute" * bool(slow_count)
+            )
+
+
 def format_status(url: str, status: dict[str, Any]) -> str:
     bound_s = status["worst_case_bound_s"]
     summary = (
@@ -114,6 +127,7 @@ def format_status(url: str, status: dict[str, Any]) -> str:
             "engines, {waiting_call_count:,} waiting"
         )
         summary += "".join(map(line_format.format_map, models))
+    summary += "".join(f"\nTier      {line}" for model in models for line in describe_tiers(model))
     if count := status.get("unreachable_shard_count"):
         summary += f"\nPartial   these counts lack {count} of the shards, which did not answer"
     if not status["shards"]:

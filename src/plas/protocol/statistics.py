@@ -11,6 +11,7 @@ from typing import Literal, Self, TypeVar
 import msgspec
 
 from plas.protocol.engines import EngineSpec, EngineStatus
+from plas.protocol.tiers import TierKind, TierTotals
 
 # All windows are in wall seconds.
 LOAD_WINDOW_S = 15
@@ -245,6 +246,8 @@ class ShardLoad(msgspec.Struct, gc=False):
     """The nodes of the cell that have left so recently that they can be restarting."""
     missing_node_counts: dict[str, int] = {}
     """By role, the cell's configured schedulers and gateways that have stopped."""
+    tiers: dict[TierKind, TierTotals] = {}
+    """Of the serving engines."""
 
 
 class ShardActivity(msgspec.Struct, gc=False):

@@ -1,12 +1,19 @@
 """What is known about the KV caches below an engine's device: host memory, a store or flash."""
 
 from bisect import bisect
+from collections.abc import Iterable
+from operator import add
+from typing import Literal, Self
 
 import msgspec
 
 AGE_BOUNDS_S = (120, 240, 480, 960, 1920, 3840, 7680)
 """Tiers evict by age, so an older context is more often on flash or lost. These bound the bins."""
 AGE_BIN_COUNT = len(AGE_BOUNDS_S) + 1
+
+TierKind = Literal["local", "shared"]
+"""Whether a context was last on the server that loads it, or on another."""
+TIER_KINDS: tuple[TierKind, ...] = ("local", "shared")
 
 _ZEROS = (0.0,) * AGE_BIN_COUNT
 
@@ -58,3 +65,31 @@ class TierEstimate(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 NO_STORED_CONTEXT = StoredContext()
 NO_TIERS = TierEstimate()
+
+
+class TierTotals(msgspec.Struct, array_like=True, gc=False):
+    """The engines that load one kind of context, and the sums of their profiles."""
+
+    engine_count: int = 0
+    slow_engine_count: int = 0
+    """Those of them whose loads take longer than a recompute."""
+    sums: LoadProfile = NO_LOADS
+
+    def add(self, other: Self) -> None:
+        self.engine_count += other.engine_count
+        self.slow_engine_count += other.slow_engine_count
+        self.sums = LoadProfile(
+            tuple(map(add, self.sums.hit_ratios, other.sums.hit_ratios)),
+            tuple(map(add, self.sums.token_s, other.sums.token_s)),
+        )
+
+
+def sum_tiers(estimates: Iterable[TierEstimate]) -> dict[TierKind, TierTotals]:
+    """Omit a kind that no engine loads."""
+    totals: dict[TierKind, TierTotals] = {}
+    for estimate in estimates:
+        profiles = (estimate.local, estimate.has_local_tier), (estimate.shared, estimate.is_shared)
+        for kind, (profile, is_fast) in zip(TIER_KINDS, profiles, strict=True):
+            if profile != NO_LOADS:
+                totals.setdefault(kind, TierTotals()).add(TierTotals(1, int(not is_fast), profile))
+    return totals

@@ -49,6 +49,7 @@ from plas.protocol.engines import (
     Outcome,
 )
 from plas.protocol.segments import find_context_overflow
+from plas.protocol.tiers import TierEstimate
 from plas.runtime.config import ClusterConfig
 
 BUSY_RETRY_INTERVAL_S = 0.5
@@ -62,6 +63,17 @@ TOKEN_DATA_OVERFLOW_CAUSE = (
 
 logger = logging.getLogger(__name__)
 _decode_prompt_parts = msgspec.msgpack.Decoder(list[PromptPart]).decode
+
+
+def _log_tier_change(spec: EngineSpec, previous: TierEstimate) -> None:
+    for contexts, has_tier, had_tier in (
+        ("its evicted contexts", spec.tiers.has_local_tier, previous.has_local_tier),
+        ("other servers' contexts", spec.tiers.is_shared, previous.is_shared),
+    ):
+        if has_tier and not had_tier:
+            logger.info("%s loads %s from a tier", spec.name, contexts)
+        elif had_tier and not has_tier:
+            logger.warning("%s no longer loads %s faster than it recomputes", spec.name, contexts)
 
 
 class Enrolment:
@@ -183,7 +195,7 @@ class Enrolment:
 
     async def _follow_load(self) -> None:
         engine, clock = self.engine, self._host.clock
-        tracker = LoadTracker(engine.requests, clock.time_scale)
+        tracker, tiers = LoadTracker(engine.requests, clock.time_scale), engine.spec.tiers
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
             if tracker.needs_load(clock.get_time()):
@@ -191,6 +203,8 @@ class Enrolment:
                 load = await fetch_load(self._client, self._info.kind, open_count)
                 if step_s := tracker.record_load(load, clock.get_time()):
                     self._host.update_engine(engine, partial(engine.accept_step_time, step_s))
+            _log_tier_change(engine.spec, tiers)
+            tiers = engine.spec.tiers
 
     async def _test_cache_salt(self) -> None:
         await self._expects_isolation.wait()

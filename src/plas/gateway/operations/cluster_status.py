@@ -26,10 +26,12 @@ from plas.gateway.operations.shard_states import (
     list_answers,
     observe_shards,
 )
+from plas.gateway.operations.tiers import TierStatus, summarize_tiers
 from plas.protocol.calls import GetStats, ShardStats
 from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.slots import CellEntry, SlotMap
 from plas.protocol.statistics import BatchLoad
+from plas.protocol.tiers import TierKind
 from plas.runtime.health import UNAVAILABLE_STATES
 
 MAX_PROMPT_TOKENS = 2**31 - 1
@@ -50,6 +52,7 @@ class ModelStatus(msgspec.Struct):
     """Its engines that can serve now."""
     running_call_count: int
     waiting_call_count: int
+    tiers: dict[TierKind, TierStatus]
 
 
 class ShardStatus(msgspec.Struct):
@@ -131,13 +134,16 @@ def hide_internal_addresses(slot_map: SlotMap) -> SlotMap:
     return replace(slot_map, cells=cells, resize=None, model_table=ModelTable())
 
 
-def build_model_status(model: ModelEntry, answers: list[ShardStats]) -> ModelStatus:
+def build_model_status(
+    model: ModelEntry, answers: list[ShardStats], time_scale: float
+) -> ModelStatus:
     pools = [pool for stats in answers for pool in stats.list_pools() if pool.model == model.name]
     return ModelStatus(
         **asdict(model),
         engine_count=count_serving_engines(pools),
         running_call_count=sum(pool.running_call_count for pool in pools),
         waiting_call_count=sum(pool.waiting_call_count for pool in pools),
+        tiers=summarize_tiers(pools, time_scale),
     )
 
 
@@ -175,7 +181,11 @@ def build_cluster_status(
         shard_count=max(cell.shard_count for cell in cells),
         cells=[CellStatus(cell.gateways, cell.shard_count) for cell in cells],
         fleet_tag=gateway.fleet_tag,
-        models=[build_model_status(m, answers) for m in slot_map.model_table.models if m.name],
+        models=[
+            build_model_status(model, answers, config.time_scale)
+            for model in slot_map.model_table.models
+            if model.name
+        ],
         unavailable_shard_count=sum(shard.state in UNAVAILABLE_STATES for shard in shards),
         unreachable_shard_count=sum(shard.state == "unreachable" for shard in shards),
         engine_count=count_serving_engines(answers),

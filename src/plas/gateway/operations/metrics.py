@@ -32,6 +32,7 @@ from plas.gateway.operations.shard_states import (
     observe_shards,
     summarize_shards,
 )
+from plas.gateway.operations.tiers import collect_tier_metrics
 from plas.policy.interface import RejectionReason
 from plas.protocol.calls import Counters, GetStats, ShardStats
 from plas.protocol.statistics import CALL_COUNT_LABELS, LOAD_WINDOW_S, Histogram
@@ -190,17 +191,20 @@ class GatewayCollector(Collector):
 
     def _collect_model_metrics(self) -> Iterator[Metric]:
         slot_map = self._gateway.owners.slot_map
-        summaries = [
-            ([str(cell), model], summarize_shards(observe_model(slot_map, shards, model)))
+        models = {
+            (str(cell), model): observe_model(slot_map, shards, model)
             for cell, shards in group_by_cell(self._shards).items()
             for model in filter(None, slot_map.model_table.list_served_names())
-        ]
+        }
+        summaries = [(labels, summarize_shards(shards)) for labels, shards in models.items()]
         for name, (description, field) in MODEL_GAUGES.items():
             family = GaugeMetricFamily(f"plas_model_{name}", description, labels=("cell", "model"))
             for labels, summary in summaries:
                 if (value := getattr(summary, field)) is not None:
                     family.add_metric(labels, value)
             yield family
+        pools = {labels: list_answers(shards) for labels, shards in models.items()}
+        yield from collect_tier_metrics(pools, self._gateway.config.time_scale)
 
     def _collect_shard_states(self) -> Iterator[Metric]:
         availability = GaugeMetricFamily(

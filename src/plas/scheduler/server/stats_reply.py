@@ -27,6 +27,7 @@ from plas.protocol.statistics import (
     TenantStats,
     round_slowdown,
 )
+from plas.protocol.tiers import sum_tiers
 from plas.scheduler.core.hosts import HostLink, is_responsive
 from plas.scheduler.core.shard import Shard
 from plas.scheduler.core.state import EngineHandle
@@ -95,6 +96,7 @@ class _Scope:
             running_count += sum(self._covers(a.member.model) for a in link.attempts.values())
         # Every dispatch and every result waits for a commit, so no engine serves without the store.
         serving_engines = [engine for engine in engines if engine.state == "serving" and has_store]
+        load.tiers = sum_tiers(engine.spec.tiers for engine in serving_engines)
         total_speed = has_store * sum(sum_speeds(p.engines.list_responsive()) for p in self._pools)
         load.capacity = shard.statistics.time_scale * total_speed
         if not total_speed:
