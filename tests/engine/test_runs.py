@@ -8,12 +8,14 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from plas.engine.adapter.client import ServerError, _ResponseParser
+from plas.engine.adapter.client import OpenResponse, ServerError, _ResponseParser
+from plas.engine.adapter.stream_poller import StreamPoller
 from plas.protocol.engines import (
     REASONING_CHANNEL,
     TEXT_CHANNEL,
     Abort,
-    Preview,
+    OutputDelta,
+    Previews,
     Progress,
     Stream,
 )
@@ -78,31 +80,44 @@ def split_sequence(sequence, offsets):
 
 
 class StreamReader:
-    """Passes reads to an engine as an enrolment does, and assembles its previews."""
+    """The `Connection` of a poller. It also assembles the engine's previews."""
 
-    def __init__(self, decodes_runs=True, is_streaming=True):
+    def __init__(self, is_polled=True, is_streaming=True):
         self.harness = harness = Harness()
         harness.dispatch_call(0, is_streaming=is_streaming)
         self.engine = engine = harness.engine
         self.request = engine.requests.by_attempt[0]
-        self.parser = _ResponseParser(
-            lambda chunk: engine.accept_chunk(0, chunk, harness.now),
-            accept_run=lambda events: (
-                decodes_runs and engine.accept_run(self.request, events, harness.now)
-            ),
-        )
+        self.parser = _ResponseParser(lambda chunk: engine.accept_chunk(0, chunk, harness.now))
+        self.poller, self.pieces, self.has_ended = StreamPoller(engine), [], False
+        self.is_polled = is_polled
+
+    def start_polling(self):
+        pass
+
+    def receive(self):
+        return bool(self.pieces)
+
+    def deliver(self):
+        self.has_ended = self.parser.parse(200, self.pieces)
 
     def read(self, pieces):
         self.harness.now += 0.1
-        has_ended = self.parser.parse(200, pieces)
-        self.engine.report_progress(self.harness.now, 0.0, streaming_only=True)
-        return has_ended
+        self.pieces = list(pieces)
+        if not self.poller.streams:
+            self.deliver()
+        self.poller.read_streams(self.harness.now)
+        has_output = self.request.attempt.output.completion.has_output
+        if self.is_polled and has_output and not self.poller.streams:
+            self.poller.add_stream(self.request, OpenResponse(self, self.parser.data))
+        return self.has_ended
 
     def assemble_previews(self):
         texts = defaultdict(str)
         for report in self.engine.reports:
             deltas = report.deltas or () if isinstance(report, Progress) else ()
-            for delta in [report] if isinstance(report, Preview) else deltas:
+            if isinstance(report, Previews):
+                deltas = [OutputDelta(*item[1:4]) for item in report.items]
+            for delta in deltas:
                 assert delta.offset == len(texts[delta.channel])
                 texts[delta.channel] += delta.text
         return texts
@@ -120,7 +135,7 @@ def test_answer_is_that_of_the_server_for_any_split(stream, cuts, merges, read_o
     boundaries = list(itertools.accumulate(map(len, events)))
     kept_boundaries = set(boundaries) - {boundaries[index % len(events)] for index in merges}
     pieces = split_sequence(b"".join(events), [*kept_boundaries, *cuts])
-    reader, reference = StreamReader(), StreamReader(decodes_runs=False)
+    reader, reference = StreamReader(), StreamReader(is_polled=False)
     for read in split_sequence(pieces, read_offsets):
         has_ended = reader.read(read)
         assert has_ended == reference.read(read)
@@ -157,8 +172,8 @@ def test_run_is_one_preview_and_a_cancellation_counts_its_tokens(field, null_fie
     ]
     reader.read(events[:2])
     reader.read(events[2:])
-    [preview] = reader.harness.list_reports(Preview)
-    assert (preview.offset, preview.text, preview.output_tokens) == (2, "cde", 5)
+    [previews] = reader.harness.list_reports(Previews)
+    assert [item[2:] for item in previews.items] == [(2, "cde", 5)]
     reader.engine.handle_command(Abort(0, 0), reader.harness.now)
     assert reader.harness.get_result(0).decode_tokens == 5
 

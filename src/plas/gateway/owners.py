@@ -374,6 +374,9 @@ class Owners:
 
     def _receive(self, reply: AnyReply | CommandFrame) -> None:
         self.reply_count += 1
+        if type(reply) is calls.TextDeltas:
+            self._receive_deltas(reply)
+            return
         request_id = reply.request_id  # type: ignore[union-attr]  # Only hosts get commands.
         operation = self._operations_by_id.get(request_id)
         if operation is None:
@@ -399,6 +402,15 @@ class Owners:
         except Exception as error:
             # Raising would close the connection, and with it fail every request on it.
             self.fail(operation, convert_exception(error, type(reply).__name__))
+
+    def _receive_deltas(self, deltas: calls.TextDeltas) -> None:
+        get_operation = self._operations_by_id.get
+        for request_id, channel, offset, text in deltas.items:
+            if (operation := get_operation(request_id)) is not None:
+                try:
+                    operation.handle_text(channel, offset, text)
+                except Exception as error:
+                    self.fail(operation, convert_exception(error, "TextDeltas"))
 
     def _confirm_call(self, operation: Operation, reply: calls.Admitted) -> None:
         operation.unconfirmed_since = None

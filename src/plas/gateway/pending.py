@@ -85,6 +85,10 @@ class Operation(ABC):
     def handle_progress(self, reply: calls.Admitted | calls.TextDelta) -> None:  # noqa: B027
         """Receive a reply that is not the last."""
 
+    def handle_text(self, channel: int, offset: int, text: str) -> None:
+        """Receive an item of a `TextDeltas`."""
+        self.handle_progress(calls.TextDelta(0, offset, text, channel))
+
 
 class Usage(msgspec.Struct, gc=False):
     """Totals over pending operations."""

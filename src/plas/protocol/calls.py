@@ -424,6 +424,13 @@ class TextDelta(Reply):
     tool_name: str = ""
 
 
+class TextDeltas(Reply):
+    """The previews of many requests, none with the offset 0. Its own `request_id` is 0."""
+
+    items: list[tuple[int, int, int, str]]
+    """The `request_id`, `channel`, `offset` and `text` of each `TextDelta`."""
+
+
 class Results(Reply):
     calls: list[Call]
 
@@ -558,6 +565,7 @@ AnyReply = (
     | AdmissionPending
     | PromptNeeded
     | TextDelta
+    | TextDeltas
     | Results
     | ProgramState
     | Prompt

@@ -279,17 +279,14 @@ class Progress(Work):
     """An estimate for the open request of a real server, which reports it only at the end."""
 
 
-class Preview(Message):
-    """An `OutputDelta` that extends a channel which a `Progress` has started.
+Preview = tuple[int, int, int, str, int]
+"""An attempt ID, the first three fields of an `OutputDelta`, and `Progress.output_tokens`."""
 
-    Most reads of a real server's stream yield only this. Their work is in the next `Progress`.
-    """
 
-    attempt_id: int
-    channel: int
-    offset: int
-    text: str
-    output_tokens: int
+class Previews(Message):
+    """Each item extends a channel that a `Progress` has started. Its work is in the next one."""
+
+    items: list[Preview]
 
 
 CONTEXT_OVERFLOW_PREFIX = "context_limit_exceeded: "
@@ -466,7 +463,7 @@ EngineCommand = (
     | OfferContext
     | LoadContext
 )
-EngineReport = Progress | Preview | Finished | EngineStatus | ContextOffered | PromptCounted
+EngineReport = Progress | Previews | Finished | EngineStatus | ContextOffered | PromptCounted
 AttachmentCommand = AttachEngine | DetachEngine
 HostCommand = (
     EngineCommand | AttachmentCommand | Acknowledge | Drained | Poll | CountPrompt | DropPrompts

@@ -7,7 +7,7 @@ import re
 import time
 from collections.abc import Callable, Sequence
 from email.utils import parsedate_to_datetime
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -96,15 +96,12 @@ class ResponseTooLargeError(ServerError):
         super().__init__(f"a response or event exceeds {MAX_BUFFER_BYTES} bytes")
 
 
-class PolledResponse(msgspec.Struct, gc=False):
-    """Lets the caller of `stream_completion` read the response on a timer, and decode its runs."""
+class OpenResponse(NamedTuple):
+    """Lets the caller of `stream_completion` read whole events from `connection` by itself."""
 
-    accept_run: Callable[[list[bytes]], bool]
-    """Gets the pieces of a read before the parser does, and returns whether it has taken them."""
-    connection: Connection | None = None
-
-    def set_connection(self, connection: Connection) -> None:
-        self.connection = connection
+    connection: Connection
+    incomplete_event: bytearray
+    """What the parser holds at any time."""
 
 
 class _Buffer:
@@ -122,22 +119,14 @@ class _Buffer:
 class _ResponseParser(_Buffer):
     """Splits a response into chunks. `data` is an incomplete event or a JSON document."""
 
-    def __init__(
-        self,
-        on_chunk: Callable[[Chunk], None],
-        is_text_completion: bool = False,
-        accept_run: Callable[[list[bytes]], bool] | None = None,
-    ) -> None:
+    def __init__(self, on_chunk: Callable[[Chunk], None], is_text_completion: bool = False) -> None:
         super().__init__()
         self._is_text_completion = is_text_completion
         self.is_finished = self.is_stream = self.has_usage = self._has_output = False
         self._on_chunk = on_chunk
-        self._accept_run = accept_run
 
     def parse(self, status: int, pieces: list[bytes]) -> bool:
         """Return whether the stream is complete, even if the server does not end its response."""
-        if self._has_output and not self.data and self._accept_run and self._accept_run(pieces):
-            return False
         data = b"".join(pieces)
         if not (self.is_stream or self.data) and status == 200:
             data = data.lstrip()
@@ -227,11 +216,10 @@ class ServerClient:
         on_chunk: Callable[[Chunk], None],
         headers: dict[str, str] | None = None,
         is_text_completion: bool = False,
-        polled: PolledResponse | None = None,
+        on_send: Callable[[OpenResponse], None] = lambda _response: None,
     ) -> None:
         """Pass each chunk to `on_chunk`, and return at the end of a complete response."""
-        accept_run = polled.accept_run if polled else None
-        parser = _ResponseParser(on_chunk, is_text_completion, accept_run)
+        parser = _ResponseParser(on_chunk, is_text_completion)
         path = "/v1/completions" if is_text_completion else "/v1/chat/completions"
         try:
             head = await self.pool.send_request(
@@ -240,7 +228,7 @@ class ServerClient:
                 [body] if isinstance(body, bytes) else body,
                 headers,
                 is_idempotent=False,
-                on_connection=polled.set_connection if polled else None,
+                on_connection=lambda connection: on_send(OpenResponse(connection, parser.data)),
             )
             if head.status != 200:
                 raise _build_status_error(head, parser.data)

@@ -70,9 +70,10 @@ class Connection:
             self._socket.close()
             raise OSError(code, os.strerror(code))
         self.tls = tls
-        self._pieces: list[bytes] = []
-        self.on_body = self._pieces.append  # The parser calls this without a Python frame.
+        self.pieces: list[bytes] = []
+        self.on_body = self.pieces.append  # The parser calls this without a Python frame.
         self._parser = httptools.HttpResponseParser(self)
+        self._feed_parser = self._parser.feed_data
         self.status, self._retry_after = 0, b""
         self.is_closed = self._is_established = self._is_reading = self._is_writing = False
         self._is_chunked = self._is_complete = self._keeps_alive = False
@@ -106,23 +107,56 @@ class Connection:
 
     def read(self) -> None:
         """Handle what has arrived, if anything."""
+        if self.receive():
+            self.deliver()
+
+    def receive(self) -> bool:
+        """Read once. If this returns true, the caller must clear `pieces`, or `deliver` them."""
         try:
             data = os.read(self._descriptor, READ_BYTES)
             is_last = not data
             if (tls := self.tls) is not None and data:
                 if self._request:
                     self._send_encrypted(tls, data)
-                    return
+                    return False
                 data, is_last = tls.decrypt(data), tls.is_closed
         except BlockingIOError:
-            return
+            return False
         except OSError as error:
             self._fail(error)
-            return
-        if data:
-            self._parse_response(data)
-        if is_last:
+            return False
+        if self._response is None:
+            if data or is_last:
+                self.close()
+            return False
+        try:
+            self._feed_parser(data)
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
+            self.deliver()
+            self._end_response(ConnectionError(f"the response is not valid HTTP: {error}"))
+            self.close()
+            return False
+        if not (is_last or self._is_complete):
+            return bool(self.pieces)
+        self.deliver()
+        if self._is_complete:
+            self._end_response(None)
+        if is_last or self._unsent or not self._keeps_alive:
             self._fail(None)
+        return False
+
+    def deliver(self) -> None:
+        """Pass `pieces` to the handler of the request."""
+        pieces, response = self.pieces, self._response
+        if pieces and self._handle_body and response and not response.cancelled():
+            try:
+                is_done, failure = self._handle_body(self.status, pieces), None
+            except Exception as error:
+                is_done, failure = True, error
+            if is_done:
+                self._end_response(failure)
+                self.close()
+        pieces.clear()
 
     def close(self) -> None:
         if self.is_closed:
@@ -135,7 +169,7 @@ class Connection:
             self._loop.remove_writer(self._descriptor)
         self._socket.close()
         self._descriptor = -1
-        del self._parser  # It refers to this object.
+        del self._parser, self._feed_parser  # They refer to this object.
 
     def on_header(self, name: bytes, value: bytes) -> None:
         name = name.lower()
@@ -150,30 +184,6 @@ class Connection:
     def on_message_complete(self) -> None:
         self._is_complete = self.status >= 200
         self._keeps_alive = self.status == 200 and self._parser.should_keep_alive()
-
-    def _parse_response(self, data: bytes) -> None:
-        if self._handle_body is None or self._response is None or self._response.done():
-            self.close()
-            return
-        pieces, failure = self._pieces, None
-        try:
-            self._parser.feed_data(data)
-        except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
-            failure = ConnectionError(f"the response is not valid HTTP: {error}")
-        if pieces:
-            try:
-                if self._handle_body(self.status, pieces):
-                    self._end_response(None)
-                    self.close()
-            except Exception as error:
-                self._end_response(error)
-            pieces.clear()
-        if self._is_complete:
-            self._end_response(None)
-            if failure or self._unsent or not self._keeps_alive:
-                self.close()
-        elif failure:
-            self._end_response(failure)
 
     def _send_encrypted(self, tls: TlsChannel, received: bytes) -> None:
         """Continue the handshake, and send the request once that is complete."""

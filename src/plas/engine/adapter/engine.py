@@ -35,6 +35,8 @@ from plas.protocol.engines import (
     EngineSpec,
     Grant,
     Outcome,
+    Preview,
+    Previews,
     Progress,
     ReleaseContext,
     ReturnCalls,
@@ -59,7 +61,7 @@ class Server(Protocol):
         """Answer with `accept_conversation` or `end_attempt`."""
 
     def send_request(self, dispatch: Dispatch, request: Request) -> None:
-        """Answer with `accept_chunk` or `accept_run`, then `complete_request` or `fail_request`."""
+        """Answer with `accept_chunk` and `accept_runs`, then complete or fail the request."""
 
     def count_prompt(self, command: CountPrompt) -> None:
         """Append a `PromptCounted` to the engine's reports."""
@@ -175,14 +177,14 @@ class ServerEngine:
             self.next_event_at = now
         return attempt.is_streaming or can_send
 
-    def accept_run(self, request: OpenRequest, events: list[bytes], now: float) -> bool:
-        """Return whether `events` are a run, which then needs no `accept_chunk`."""
-        attempt = request.attempt
-        if not attempt.output.add_run(events, self.reports):
-            return False
-        attempt.record_progress(now)
-        self.requests.record_tokens(request, now)
-        return True
+    def accept_runs(self, requests: list[OpenRequest], previews: list[Preview], now: float) -> None:
+        """The `Output.open_run` of each of `requests` has had events, which yield `previews`."""
+        record_tokens = self.requests.record_tokens
+        for request in requests:
+            request.attempt.record_progress(now)
+            record_tokens(request, now)
+        if previews:
+            self.reports.append(Previews(previews))
 
     def accept_kv_events(self, events: list[KvEvent] | None, now: float) -> None:
         """`events` is None if some have been lost."""
@@ -407,6 +409,7 @@ class ServerEngine:
 
     def _settle_request(self, request: OpenRequest, extent: WorkExtent, now: float) -> None:
         elapsed_us = math.ceil((now - request.sent_at) * max(self.spec.speed, 1.0) * 1e6)
+        request.attempt.output.close_run()
         request.attempt.settle_request(extent, elapsed_us)
         self._unstreamed.pop(request.attempt.dispatch.attempt_id, None)
 

@@ -13,12 +13,11 @@ import msgspec
 from plas.engine.adapter.chunks import Chunk
 from plas.engine.adapter.client import (
     MAX_BUFFER_BYTES,
-    PolledResponse,
+    OpenResponse,
     ResponseTooLargeError,
     ServerClient,
     ServerError,
 )
-from plas.engine.adapter.connection import Connection
 from plas.engine.adapter.conversation import (
     AssembledPrompt,
     InvalidPromptError,
@@ -35,6 +34,7 @@ from plas.engine.adapter.load_tracker import POLL_INTERVAL_S, LoadTracker
 from plas.engine.adapter.requests import Request, encode_request, find_repeated_prefill
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.slots import QUEUED_DELAY_S, REJECTED_DELAY_S
+from plas.engine.adapter.stream_poller import StreamPoller
 from plas.engine.adapter.subscriber import receive_kv_events
 from plas.engine.adapter.token_count import TokenCounter, describe_output_overflow
 from plas.engine.host.server import EngineHost
@@ -106,8 +106,7 @@ class Enrolment:
             host, self.engine, client, info=info, model=model, stall_timeout_s=stall_timeout_s
         )
         self._tasks: dict[int, asyncio.Task[None]] = {}
-        self._polled: dict[int, Connection] = {}
-        """By attempt ID, the streams that have had their first output."""
+        self._poller = StreamPoller(self.engine)
         self._count_tasks: set[asyncio.Task[None]] = set()
         self._busy_counts: Counter[int] = Counter()
         self._task_group = asyncio.TaskGroup()
@@ -163,8 +162,7 @@ class Enrolment:
 
     def cancel_operation(self, attempt_id: int) -> None:
         self._busy_counts.pop(attempt_id, None)
-        if (connection := self._polled.pop(attempt_id, None)) is not None:
-            connection.read()
+        self._poller.remove_stream(attempt_id)
         if (task := self._tasks.pop(attempt_id, None)) is not None:
             task.cancel()
 
@@ -320,7 +318,7 @@ class Enrolment:
         prefill = find_repeated_prefill(request, self._info)
         open_request = engine.requests.by_attempt[attempt_id]
         completion = open_request.attempt.output.completion
-        polled = PolledResponse(lambda events: engine.accept_run(open_request, events, get_time()))
+        responses: list[OpenResponse] = []
 
         def deliver_chunk(chunk: Chunk) -> None:
             if prefill:
@@ -333,7 +331,8 @@ class Enrolment:
             had_output = completion.has_output
             needs_update = engine.accept_chunk(attempt_id, chunk, get_time())
             if not had_output and completion.has_output and not completion.finish_reason:
-                self._start_polling(attempt_id, polled)
+                self._poller.add_stream(open_request, responses[-1])
+                self._host.polls.add_poll(engine.spec.engine, self._read_streams)
             if needs_update:
                 self._host.update_engine(engine, engine.advance)
 
@@ -342,28 +341,18 @@ class Enrolment:
         body = encode_request(request, self._info, salt)
         try:
             await self._client.stream_completion(
-                body, deliver_chunk, headers, sampling.is_text_completion, polled
+                body, deliver_chunk, headers, sampling.is_text_completion, responses.append
             )
         finally:
-            self._polled.pop(attempt_id, None)
+            self._poller.streams.pop(attempt_id, None)
             # An unstreamed response is delivered in this task, which can have cancelled itself.
             if self._tasks.get(attempt_id) is not task:
                 raise asyncio.CancelledError
 
-    def _start_polling(self, attempt_id: int, response: PolledResponse) -> None:
-        if response.connection is not None:
-            response.connection.start_polling()
-            self._polled[attempt_id] = response.connection
-            self._host.polls.add_poll(self.engine.spec.engine, self._read_streams)
-
     def _read_streams(self) -> bool:
-        if not self._polled:
-            return False
-        for connection in self._polled.values():
-            connection.read()
-        report = partial(self.engine.report_progress, min_interval_s=0.0, streaming_only=True)
-        self._host.update_engine(self.engine, report)
-        return True
+        if has_streams := bool(self._poller.streams):
+            self._host.update_engine(self.engine, self._poller.read_streams)
+        return has_streams
 
     def _collect_tokens(self, attempt_id: int, chunk: Chunk, is_text_completion: bool) -> None:
         tokens = self.engine.requests.by_attempt[attempt_id].attempt.output.tokens

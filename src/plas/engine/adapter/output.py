@@ -14,9 +14,7 @@ from plas.protocol.engines import (
     REFUSAL_CHANNEL,
     TEXT_CHANNEL,
     Dispatch,
-    EngineReport,
     OutputDelta,
-    Preview,
 )
 from plas.protocol.token_data import encode_token_data
 from plas.protocol.tool_call_ids import shorten_server_id
@@ -38,29 +36,28 @@ class Output:
         self._run: Run | None = None
 
     def add_chunk(self, chunk: Chunk) -> None:
-        self._run = None
+        self.close_run()
         self.completion.add_chunk(chunk)
 
-    def add_run(self, events: list[bytes], reports: list[EngineReport]) -> bool:
-        """Return whether `events` continue the latest delta, and have been added.
+    def open_run(self) -> Run | None:
+        """Return the run that continues the latest delta. `completion` lacks its text for now."""
+        self.close_run()
+        if self.tokens is None and (run := find_run(self.completion)) is not None:
+            self._run, run.offset = run, len(getattr(run.owner, run.field))
+            if self._streamed_lengths.get(run.channel) == run.offset:
+                run.previewed_id = self._dispatch.attempt_id
+        return self._run
 
-        They are previewed in `reports` if all earlier text of their channel has been streamed.
-        """
-        if (run := self._run) is None:
-            if self.tokens is not None or (run := find_run(self.completion)) is None:
-                return False
-            self._run = run
-        if (addition := run.add_events(events)) is None:
-            return False
-        (offset, text), channel = addition, run.channel
-        if self._streamed_lengths.get(channel) == offset:
-            self._streamed_lengths[channel] = offset + len(text)
-            token_count = self.completion.token_count
-            reports.append(Preview(self._dispatch.attempt_id, channel, offset, text, token_count))
-        return True
+    def close_run(self) -> None:
+        if (run := self._run) is not None:
+            self._run = None
+            run.close()
+            if run.previewed_id is not None:
+                self._streamed_lengths[run.channel] = run.offset
 
     def discard_completion(self) -> None:
-        self.completion, self._run = Completion(), None
+        self.close_run()
+        self.completion = Completion()
         self.tokens = self.tokens and TokenCollector()
         self.rewind_deltas()
 
@@ -89,10 +86,12 @@ class Output:
         return encode_token_data(self.tokens.data) if self.tokens else b""
 
     def rewind_deltas(self) -> None:
+        self.close_run()
         self._streamed_lengths.clear()
 
     def take_deltas(self) -> list[OutputDelta]:
         """Return the output that has not been streamed."""
+        self.close_run()
         completion = self.completion
         deltas = [
             self._take_delta(REASONING_CHANNEL, completion.reasoning),

@@ -11,7 +11,7 @@ from typing import Annotated, Any, Generic, TypeVar
 import msgspec
 
 from plas.engine.adapter.chunks import Completion, Usage
-from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
+from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL, Preview
 
 _Text = Annotated[str, msgspec.Meta(min_length=1)]
 _DeltaT = TypeVar("_DeltaT")
@@ -87,7 +87,7 @@ def _build_decoder(delta_type: type, has_usage: bool) -> Callable[[bytes], list[
 
 
 class Run(msgspec.Struct, gc=False):
-    """Extends the attribute `field` of `owner`, which is `completion` or one of its functions."""
+    """Counts tokens in `completion` at once. `close` adds its text to `field` of `owner`."""
 
     completion: Completion
     channel: int
@@ -96,35 +96,53 @@ class Run(msgspec.Struct, gc=False):
     decode: Callable[[bytes], list[Any]]
     tool_index: int | None = None
     """The server's index of the tool call."""
+    previewed_id: int | None = None
+    """The attempt's ID, if all earlier text of the channel has been streamed."""
+    offset: int = 0
+    texts: list[str] = []
+    is_open: bool = True
 
-    def add_events(self, events: list[bytes]) -> tuple[int, str] | None:
-        """Return the offset and the new text, or None unless each piece is one event of the run."""
-        lines = [event[5:] for event in events if event[:5] == b"data:" and event[-1] == 10]
+    def add_events(self, events: list[bytes], previews: list[Preview]) -> bool:
+        """Return false, and change nothing, unless each of `events` is one event of the run."""
+        lines = b""
+        for event in events:
+            if not event.startswith(b"data:") or event[-1] != 10:
+                return False
+            lines += event[5:]
         try:
-            chunks = self.decode(b"".join(lines))
+            chunks = self.decode(lines)
         except (msgspec.DecodeError, UnicodeError, RecursionError):
-            return None
+            return False
+        if len(chunks) != len(events):
+            return False
+        text = ""
         if self.channel < 0:
-            texts = [chunk.choices[0].delta.text for chunk in chunks]
+            for chunk in chunks:
+                text += chunk.choices[0].delta.text
         else:
-            texts = [
-                tool_call.function.arguments
-                for chunk in chunks
-                if (tool_call := chunk.choices[0].delta.tool_calls[0]).index == self.tool_index
-            ]
-        if not len(events) == len(lines) == len(chunks) == len(texts):
-            return None
+            for chunk in chunks:
+                if (tool_call := chunk.choices[0].delta.tool_calls[0]).index != self.tool_index:
+                    return False
+                text += tool_call.function.arguments
         completion = self.completion
         if (usage := chunks[-1].usage) is None:
-            completion.token_count += len(texts)
+            completion.token_count += len(chunks)
         elif usage.completion_tokens > completion.token_count:
             completion.usage = usage
             completion.token_count = completion.final_token_count = usage.completion_tokens
         else:
-            return None
-        earlier_text, text = getattr(self.owner, self.field), "".join(texts)
-        setattr(self.owner, self.field, earlier_text + text)
-        return len(earlier_text), text
+            return False
+        if self.previewed_id is not None:
+            previews.append(
+                (self.previewed_id, self.channel, self.offset, text, completion.token_count)
+            )
+        self.offset += len(text)
+        self.texts.append(text)
+        return True
+
+    def close(self) -> None:
+        self.is_open = False
+        setattr(self.owner, self.field, getattr(self.owner, self.field) + "".join(self.texts))
 
 
 def find_run(completion: Completion) -> Run | None:

@@ -11,7 +11,9 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from plas.gateway.compatible.rendering import Renderer
+import msgspec
+
+from plas.gateway.compatible.rendering import DeltaTemplate, Renderer
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import FETCH_TIMEOUT_S, Exchange, HttpError
 from plas.gateway.owners import UNAVAILABLE_RETRY_AFTER_S
@@ -26,6 +28,7 @@ REDIRECT_AFTER_S = FETCH_TIMEOUT_S - 20
 REDIRECT_DELAY_S = 1.0
 """The shard must learn that a call has no waiter before the redirected request can join it."""
 
+_encode_json = msgspec.json.Encoder().encode
 _OUTAGE_CAUSES = (calls.PROMPT_LOST_CAUSE, calls.ABANDONED_CAUSE, calls.OUTPUT_LOST_CAUSE)
 _CLIENT_ERROR_STATUSES = (400, 413, 415, 422)
 """A server's other 4xx statuses, such as 401 and 404, are not caused by the client's request."""
@@ -50,6 +53,7 @@ class Completion(Operation):
         "_id_headers",
         "_renderer",
         "_silence_slot",
+        "_template",
     )
 
     def __init__(
@@ -71,6 +75,7 @@ class Completion(Operation):
         self._created_unix_s = int(time.time())
         self._admitted: Admitted | None = None
         self._silence_slot: set[Callable[[], None]] | None = None
+        self._template: DeltaTemplate | None = None
 
     def handle_reply(self, reply: calls.AnyReply) -> None:
         assert isinstance(reply, calls.CallState)
@@ -164,7 +169,22 @@ class StreamedCompletion(Completion):
 
     __slots__ = ()
 
+    def handle_text(self, channel: int, offset: int, text: str) -> None:
+        template = self._template
+        if template is None or offset != template.offset or channel != template.channel:
+            self.handle_progress(calls.TextDelta(0, offset, text, channel))
+            self._template = self._renderer.open_template()
+            return
+        template.offset += len(text)
+        template.texts.append(text)
+        event = _encode_json(text).join(template.parts)
+        if template.numbered_start:
+            event = template.numbered_start % template.event_number + event
+            template.event_number += 1
+        self._exchange.write(event)
+
     def handle_progress(self, reply: Admitted | calls.TextDelta) -> None:
+        self._close_template()
         if isinstance(reply, Admitted):
             super().handle_progress(reply)
         elif reply.channel <= LOGPROBS_CHANNEL:
@@ -179,6 +199,7 @@ class StreamedCompletion(Completion):
 
     def handle_error(self, error: HttpError) -> None:
         if self._exchange.status:
+            self._close_template()
             self._cancel_timer()
             self._exchange.end_stream(self._renderer.render_stream_error(error))
         else:
@@ -195,6 +216,7 @@ class StreamedCompletion(Completion):
 
     def _end_silence(self) -> None:
         if self._has_sent_events:
+            self._close_template()
             self._exchange.write(self._renderer.render_keep_alive())
         else:
             assert self._admitted is not None
@@ -203,10 +225,16 @@ class StreamedCompletion(Completion):
         self._set_timer(self._gateway.config.gateway.keep_alive_interval_s)
 
     def _deliver_result(self, call: Call) -> None:
+        self._close_template()
         self._renderer.add_token_result(call)
         if not self._has_sent_events:
             self._start_stream(call)
         self._exchange.end_stream(self._renderer.render_stream_end(call))
+
+    def _close_template(self) -> None:
+        if (template := self._template) is not None:
+            self._template = None
+            self._renderer.close_template(template)
 
     def _start_stream(self, call: Admitted | Call) -> None:
         events, self._has_sent_events = self._renderer.render_stream_start(call), True

@@ -1,5 +1,6 @@
 """What the renderers of all compatible APIs share: turning previews into one consistent stream."""
 
+import secrets
 from abc import ABC, abstractmethod
 from typing import Annotated
 
@@ -21,6 +22,20 @@ EncodedObject = Annotated[msgspec.Raw, msgspec.Meta(extra_json_schema={"type": "
 """Encoded, so that its depth inside a response cannot exceed the recursion limit."""
 
 _arguments_decoder = msgspec.json.Decoder(JsonObject)
+_PLACEHOLDER = secrets.token_hex()
+
+
+class DeltaTemplate(msgspec.Struct, gc=False):
+    """The event that extends the open `channel` at `offset`, whose JSON text joins `parts`."""
+
+    channel: int
+    offset: int
+    parts: list[bytes]
+    texts: list[str] = []
+    """Those that have been sent with it."""
+    numbered_start: bytes = b""
+    """If not empty, it precedes `parts`, and has a `%d` for `event_number`."""
+    event_number: int = 0
 
 
 class Renderer(ABC):
@@ -102,6 +117,16 @@ class Renderer(ABC):
         if self._repair_arguments(delta.text) != delta.text:  # The result decides what is sent.
             return events
         return events + self._extend_channel(channel, 0, delta.text)
+
+    def open_template(self) -> DeltaTemplate | None:
+        """Let the caller render the next deltas. It must `close_template` before any other call."""
+        if (channel := self._channel) is None or self._tokens is not None:
+            return None
+        parts = self._render_delta(channel, _PLACEHOLDER).split(f'"{_PLACEHOLDER}"'.encode())
+        return DeltaTemplate(channel, len(self._sent_texts[channel]), parts)
+
+    def close_template(self, template: DeltaTemplate) -> None:
+        self._sent_texts[template.channel] += "".join(template.texts)
 
     def render_stream_end(self, call: Call) -> bytes:
         """Render the unsent output of the completed `call`, and the events that end a stream."""

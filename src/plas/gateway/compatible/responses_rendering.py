@@ -13,6 +13,7 @@ from plas.gateway.compatible.custom_tools import (
 from plas.gateway.compatible.delivery import build_call_error
 from plas.gateway.compatible.errors import StreamedError, build_openai_detail, is_context_overflow
 from plas.gateway.compatible.rendering import (
+    DeltaTemplate,
     Renderer,
     build_divergence_error,
     encode_arguments_object,
@@ -145,6 +146,20 @@ class ResponseRenderer(Renderer):
     def render_stream_start(self, call: Admitted | Call) -> bytes:
         self._identify_response(call)
         return self._render_event("created", response=self._response) + self.render_keep_alive()
+
+    def open_template(self) -> DeltaTemplate | None:
+        items, event_number = self._response.output, self._event_count
+        if items and isinstance(items[-1], CustomToolCallItem | ToolSearchCallItem):
+            return None
+        if (template := super().open_template()) is not None:
+            start, _, template.parts[0] = template.parts[0].partition(b":%d," % event_number)
+            template.numbered_start = start + b":%d,"
+            template.event_number = self._event_count = event_number
+        return template
+
+    def close_template(self, template: DeltaTemplate) -> None:
+        super().close_template(template)
+        self._event_count = template.event_number
 
     def render_stream_end(self, call: Call) -> bytes:
         self._verbatim_channels = self._find_cut_inputs(call)

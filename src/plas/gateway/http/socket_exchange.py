@@ -71,8 +71,12 @@ class SocketExchange(Exchange):
         self._unsent_start = self._take_output(data)
 
     def write(self, data: bytes) -> None:
-        if self.connection is not None:
-            self.connection.write(self._take_output(data))
+        if (connection := self.connection) is None:
+            return
+        if data and self.is_chunked and not self._unsent_start:  # The fast path of a preview.
+            connection.write(b"%x\r\n%b\r\n" % (len(data), data))
+        else:
+            connection.write(self._take_output(data))
 
     def end_stream(self, data: bytes = b"") -> None:
         if (connection := self.connection) is not None:

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from plas.protocol.calls import AnyReply, Call, TextDelta
+from plas.protocol.calls import AnyReply, Call, TextDelta, TextDeltas
 from plas.protocol.engines import CommandFrame, HostCommand
 from plas.protocol.routing import split_program_key
 from plas.protocol.usage import UsageRecord
@@ -231,6 +231,10 @@ class CommitQueue:
         else:
             waiter.commit_number = self.transaction.number
             self.transaction.replies.append((waiter.peer, delta))
+
+    def add_previews(self, peer: int, deltas: TextDeltas) -> None:
+        """None of their waiters may have a reply that waits for a commit."""
+        self._messages.append((peer, deltas))
 
     def add_frame(self, peer: int, frame: CommandFrame, commit_number: int = 0) -> None:
         """Send `frame`. If it has commands, `commit_number` is that of their transaction."""

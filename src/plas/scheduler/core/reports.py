@@ -19,7 +19,7 @@ from plas.protocol.engines import (
     HostReport,
     OutputDelta,
     Polled,
-    Preview,
+    Previews,
     Progress,
     PromptCounted,
     Snapshot,
@@ -59,11 +59,8 @@ class ReportHandler:
 
     def handle_reports(self, link: HostLink, reports: Iterable[HostReport], now: float) -> None:
         for report in reports:
-            if type(report) is Preview:
-                attempt = link.attempts.get(report.attempt_id)
-                if attempt is not None and (call := attempt.call) is not None:
-                    call.record.output_tokens, call.wait_started_at = report.output_tokens, now
-                    self._waiters.relay_preview(call, report)
+            if type(report) is Previews:
+                self._waiters.relay_previews(link.attempts, report.items, now)
             elif type(report) is EngineStatus:
                 engine = link.engines.get(report.engine)
                 if engine is not None and engine.is_enrolled and not engine.is_draining:

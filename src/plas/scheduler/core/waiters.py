@@ -3,6 +3,7 @@
 Each operation takes time in proportion to the waiters that it answers or removes.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Container, Iterable
 from functools import partial
 
@@ -15,6 +16,7 @@ from plas.protocol.calls import (
     Error,
     Results,
     TextDelta,
+    TextDeltas,
     Wait,
 )
 from plas.protocol.engines import TEXT_CHANNEL, OutputDelta, Preview
@@ -23,7 +25,7 @@ from plas.scheduler.core.abandoned import AbandonedCalls, Abandonment
 from plas.scheduler.core.call_views import describe_open_call
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.history import measure_result
-from plas.scheduler.core.state import OpenCall, Program, Waiter
+from plas.scheduler.core.state import Attempt, OpenCall, Program, Waiter
 from plas.scheduler.log.records import get_client_id
 
 MAX_STREAMS_PER_CALL = 16
@@ -105,11 +107,23 @@ class Waiters:
             waiter.previewed_id = attempt_id
             self._send_delta(waiter, delta)
 
-    def relay_preview(self, call: OpenCall, preview: Preview) -> None:
-        for waiter in call.streams:
-            waiter.previewed_id = preview.attempt_id
-            delta = TextDelta(waiter.request_id, preview.offset, preview.text, preview.channel)
-            self._commits.add_preview(waiter, delta)
+    def relay_previews(
+        self, attempts: dict[int, Attempt], previews: list[Preview], now: float
+    ) -> None:
+        """Send one message to each gateway. This loop runs ten times a second for every stream."""
+        items_by_peer = defaultdict(list)
+        completed_number = self._commits.completed_number
+        for attempt_id, channel, offset, text, output_tokens in previews:
+            if (attempt := attempts.get(attempt_id)) is None or (call := attempt.call) is None:
+                continue
+            call.record.output_tokens, call.wait_started_at = output_tokens, now
+            for waiter in call.streams:
+                if waiter.commit_number <= completed_number:
+                    items_by_peer[waiter.peer].append((waiter.request_id, channel, offset, text))
+                else:
+                    self._send_delta(waiter, OutputDelta(channel, offset, text))
+        for peer, items in items_by_peer.items():
+            self._commits.add_previews(peer, TextDeltas(0, items))
 
     def fail_streams(self, streams: list[Waiter], now: float) -> None:
         """End `streams`, whose previews the result of their call would contradict."""
