@@ -1,0 +1,76 @@
+"""A batch of previews yields the same stream as each preview in its own message."""
+
+import json
+import random
+
+import pytest
+
+from plas.protocol import calls
+from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
+
+MESSAGES = [{"role": "user", "content": "a"}]
+HEADERS = {"X-Program-Id": "program", "X-Call-Id": "call"}
+BODIES = {
+    "/v1/chat/completions": {"messages": MESSAGES},
+    "/v1/messages": {"messages": MESSAGES, "max_tokens": 100},
+    "/v1/responses": {"input": "a", "store": False},
+}
+TEXTS = {
+    REASONING_CHANNEL: 'a "thought" of 100%d\n',
+    TEXT_CHANNEL: "an answer with é, 😀, \\ and %b",
+    0: '{"input": "first argument"}',
+    1: '{"input": "second argument"}',
+}
+
+
+def draw_deltas(seed):
+    """Return consecutive spans of each channel, of which a failover repeats some."""
+    generator, deltas = random.Random(seed), []
+    for channel, text in TEXTS.items():
+        offset = 0
+        while offset < len(text):
+            end = offset + generator.randint(1, 5)
+            deltas.append((channel, offset, text[offset:end]))
+            offset = generator.randrange(end) if generator.random() < 0.1 else end
+    return deltas
+
+
+def read_stream(scripted, path, body, deltas, is_batched):
+    request = scripted.send("POST", path, {"model": "m", "stream": True, **body}, HEADERS)
+    submit = scripted.owner.receive(calls.Submit)
+    scripted.owner.send(calls.Admitted(submit.request_id, "call", 1, created_unix_s=1))
+    for channel, offset, text in deltas:
+        if is_batched and offset:
+            items = [(submit.request_id, channel, offset, text)]
+            scripted.owner.send(calls.TextDeltas(0, items))
+        else:
+            fields = (offset, text, channel, f"id{channel}", "run")
+            scripted.owner.send(calls.TextDelta(submit.request_id, *fields))
+    tool_calls = [
+        {"id": f"id{index}", "function": {"name": "run", "arguments": TEXTS[index]}}
+        for index in range(2)
+    ]
+    scripted.owner.send_call(
+        submit,
+        call_id="call",
+        created_unix_s=1,
+        text=TEXTS[TEXT_CHANNEL],
+        reasoning=TEXTS[REASONING_CHANNEL],
+        tool_calls=json.dumps(tool_calls).encode(),
+    )
+    return request.read_remaining_events()
+
+
+@pytest.mark.parametrize(
+    ("path", "body"),
+    [
+        *BODIES.items(),
+        ("/v1/responses", BODIES["/v1/responses"] | {"tools": [{"type": "custom", "name": "run"}]}),
+    ],
+)
+def test_batched_previews_yield_the_same_events(scripted, path, body):
+    for seed in range(5):
+        deltas = draw_deltas(seed)
+        events = read_stream(scripted, path, body, deltas, is_batched=False)
+        assert len(events) > 20
+        assert read_stream(scripted, path, body, deltas, is_batched=True) == events
