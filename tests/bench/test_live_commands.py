@@ -138,6 +138,18 @@ def test_bench_reports_both_apis(tmp_path):
     assert {"API: native", "API: chat"} < set(process.stdout.splitlines())
 
 
+@pytest.mark.parametrize("api", ["chat", "messages", "responses"])
+def test_bench_checks_streams_of_whole_histories(tmp_path, api):
+    process = run_command(
+        *("bench", "--mock-servers", "--api", api, "--rate", 10, "--programs", 8),
+        *("--output-tokens", 10, "--history-bytes", 30_000, "--warmup-s", 1, "--duration-s", 3),
+        *("--engine-hosts", 2, "--report", tmp_path / "report.json"),
+    )
+    assert process.returncode == 0, process.stderr
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["call_count"] > 0 and report["roles"]["engine"]["process_count"] == 2
+
+
 def test_demo_prints_a_report():
     process = run_command("demo", "--engines", 2, "--period-s", 90)
     assert process.returncode == 0, process.stderr

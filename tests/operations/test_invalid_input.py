@@ -52,6 +52,8 @@ def test_only_a_wildcard_is_advertised_as_the_host_name():
     [
         (["check", "file", "--reread-out", "reread.jsonl"], "--reread-out requires --url"),
         (["chaos", "--history", "history.jsonl"], "--history requires --probe"),
+        (["bench", "--api", "messages"], "--api messages requires --mock-servers"),
+        (["bench", "--mock-servers", "--api", "both"], "--api both excludes --mock-servers"),
         (["bench", "--data-dir", "file/data"], "Not a directory: 'file/data'"),
         (["peers", "serve", "--log-dir", "file/logs"], "Not a directory: 'file/logs'"),
     ],

@@ -12,7 +12,7 @@ from tqdm import tqdm
 from plas.bench.live.resources import ResourceUsage, measure_roles, measure_steal_s
 from plas.bench.live.target import Target
 from plas.bench.live.throughput_worker import ThroughputJob, ThroughputUpdate, run_throughput_job
-from plas.bench.live.workers import WorkerPool
+from plas.bench.live.workers import WorkerMain, WorkerPool
 from plas.bench.report_text import format_table
 from plas.deploy.local import LocalCluster
 from plas.launcher.topology import split_evenly
@@ -95,7 +95,12 @@ def _build_jobs(load: Load, target: Target) -> list[ThroughputJob]:
     ]
 
 
-def run_throughput(cluster: LocalCluster | None, target: Target, load: Load) -> ThroughputResult:
+def run_throughput(
+    cluster: LocalCluster | None,
+    target: Target,
+    load: Load,
+    run_job: WorkerMain[ThroughputUpdate] = run_throughput_job,
+) -> ThroughputResult:
     """Send `load` to `target`, and measure the clients and the processes of `cluster`, if any.
 
     Raises `ConfigError` on a wrong answer, or if a process of `cluster` restarts.
@@ -108,7 +113,7 @@ def run_throughput(cluster: LocalCluster | None, target: Target, load: Load) -> 
     ).tolist()
     samples: list[_Sample] = []
     total = ThroughputUpdate()
-    with WorkerPool(run_throughput_job, _build_jobs(load, target)) as pool:
+    with WorkerPool(run_job, _build_jobs(load, target)) as pool:
         clients = [("client", pid) for pid in pool.get_pids()]
         started_at = pool.start()
         idle_sample = _Sample(0.0, measure_roles(processes + clients))
