@@ -8,12 +8,13 @@ import anthropic
 import httpx
 import openai
 import pytest
+from msgspec.structs import replace
 
 from plas.client import CallRequest, Client
 from plas.deploy.local import LocalCluster
 from plas.protocol import calls
 from plas.protocol.moves import Redirect
-from plas.runtime.config import GatewaySettings
+from plas.runtime.config import AuthSettings, GatewaySettings
 from tests.http.background import wait_until
 
 SETTINGS = """
@@ -184,7 +185,8 @@ def test_client_that_disconnects_leaves_nothing(url, occupant):
 
 
 def start_waiting(scripted):
-    response = scripted.send("POST", CHAT_PATH, STREAM_BODY, {"X-Stainless-Timeout": "600"})
+    headers = {"X-Stainless-Timeout": "600", "Authorization": "Bearer key"}
+    response = scripted.send("POST", CHAT_PATH, STREAM_BODY, headers)
     request = scripted.owner.receive(calls.Submit)
     assert request.is_batch and request.waits_for_admission
     scripted.owner.send(calls.AdmissionPending(request.request_id))
@@ -214,6 +216,18 @@ def test_waiting_requests_take_a_quarter_of_the_gateways_limit(start_scripted):
     scripted = start_scripted(gateway=GatewaySettings(pending_request_count=8))
     responses = [start_waiting(scripted)[0] for _ in range(3)]
     reject_last_attempt(scripted, responses[-1])
+
+
+def test_removal_of_the_tenants_keys_ends_the_wait(start_scripted):
+    scripted = start_scripted(auth=AuthSettings({"key": "tenant", "other-key": "other"}))
+    response, _ = start_waiting(scripted)
+    gateway = scripted.gateway
+    wait_until(lambda: gateway.owners.reply_count)
+    scripted.loop.call(
+        gateway.apply_config, replace(gateway.config, auth=AuthSettings({"k": "other"}))
+    )
+    scripted.owner.receive(calls.Unsubscribe)
+    assert response.read_error() == (401, "invalid_api_key")
 
 
 def test_wait_continues_at_the_next_owner(scripted):

@@ -76,6 +76,10 @@ class AdmissionQueue:
         self.remove_request(peer, request_id)  # The network can repeat a request.
         if (waiting := self._by_key.get(program.key)) is None:
             queue_key = (pool, program.tenant)
+            # Another request can still give the caller's object the other class.
+            program = Program(
+                program.key, program.tenant, program.program_id, now, now, is_batch=True
+            )
             waiting = self._by_key[program.key] = _WaitingProgram(program, queue_key, now)
             queue = self._queues.setdefault(queue_key, _TenantQueue(self._virtual_time))
             queue.programs[program.key] = waiting
