@@ -51,7 +51,6 @@ export function drawTenants(overview) {
   drawTable("tenants", rows, {
     "Tenant": (row) => row.tenant || "(others)",
     "#Weight": (row) => row.weight,
-    "Class": describeClass,
     "#Service": (row) =>
       (summary.engine_count === null ? UNKNOWN : markRatio(formatPercent(row.service_share), isPartial.tenants)),
     "#Admitted programs": (row) => formatTotal(summary, row.admitted_program_count, isPartial.tenants),
@@ -60,10 +59,11 @@ export function drawTenants(overview) {
     "#Last rejection": ({ rejections: { last_unix_s: lastS } }) =>
       (lastS ? `${formatDuration(Math.max(0, nowS - lastS))} ago` : ""),
     "Main reason": (row) => describeReason(listReasons(row)[0]?.[0] ?? ""),
-    "#Queued programs": (row) => formatTotal(summary, row.queued_program_count),
     "#Live programs": (row) => formatTotal(summary, row.live_program_count),
     "#Running calls": (row) => formatTotal(summary, row.running_call_count),
     "#Waiting calls": (row) => formatTotal(summary, row.waiting_call_count),
+    "#Queued programs": (row) => formatTotal(summary, row.queued_program_count),
+    "Class": describeClass,
   }, (row) => (listReasons(row).length ? "warning" : ""));
 }
 
