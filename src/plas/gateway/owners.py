@@ -63,6 +63,11 @@ class Owners:
     def apply_config(self, config: ClusterConfig) -> None:
         self._config = self.cells.config = config
         self.settings = config.gateway
+        # Otherwise a program could be admitted minutes after the deletion of its tenant.
+        tenants = set(config.auth.api_keys.values())
+        for operation in self._admission_waits.list_operations() if tenants else ():
+            if type(request := operation.request) is Submit and request.tenant not in tenants:
+                self.fail(operation, HttpError(401, "invalid_api_key", "the API key was removed"))
 
     def locate(self, request: Request) -> int:
         """Set `request.shard` and return the cell."""
