@@ -11,6 +11,7 @@ from plas.protocol.engines import (
     EngineShare,
     Finished,
     PoolClaim,
+    Previews,
     ReturnCalls,
 )
 from tests.engine.server_harness import Harness, build_dispatch
@@ -46,6 +47,16 @@ def hosted(owners):
     hosted = HostedEngine(Harness().engine, [owner.group for owner in owners])
     hosted.update_attachments(0.0)
     return hosted
+
+
+def test_each_shard_gets_only_the_previews_of_its_attempts(owners, hosted):
+    for attempt_id, owner in enumerate(owners):
+        owner.send_commands(build_dispatch(attempt_id))
+    items = [(attempt_id, 0, 1, "text", 2) for attempt_id in range(3)]
+    hosted.apply_update(lambda now: hosted.engine.accept_runs([], items, now), 0.0)
+    assert [owner.take_reports(Previews) for owner in owners] == [
+        [Previews([item])] for item in items[:2]
+    ]
 
 
 def test_fractions_follow_the_claims_and_each_shard_sees_the_load_of_the_other(owners, hosted):

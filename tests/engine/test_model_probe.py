@@ -61,6 +61,23 @@ def test_result_does_not_wait_for_the_probe_of_another(monkeypatch):
     assert probe.call_count == 2
 
 
+@pytest.mark.parametrize(
+    ("answered_at", "models", "probe_count"),
+    [(-1.0, MODELS, 1), (0.0, MODELS, 2), (-1.0, [Model("other")], 2)],
+)
+def test_probe_that_has_found_the_model_since_the_first_output_suffices(
+    monkeypatch, answered_at, models, probe_count
+):
+    monkeypatch.setattr(health, "fetch_models", probe := AsyncMock(return_value=models))
+
+    async def check_completion():
+        await (breaker := create_breaker()).refresh_model_list()
+        return await breaker.find_wrong_model(Completion(), answered_at=answered_at)
+
+    assert (asyncio.run(check_completion()) is None) == (models is MODELS)
+    assert probe.call_count == probe_count
+
+
 def test_result_after_a_hung_probe_gets_its_own(monkeypatch):
     timeout = ServerError("timeout")
     timeout.__cause__ = TimeoutError()

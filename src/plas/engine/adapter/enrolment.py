@@ -3,6 +3,7 @@
 import asyncio
 import hmac
 import logging
+import math
 from collections import Counter
 from collections.abc import Callable, Coroutine
 from functools import partial
@@ -259,7 +260,7 @@ class Enrolment:
     async def _send_request(self, dispatch: Dispatch, request: Request) -> None:
         attempt_id = dispatch.attempt_id
         try:
-            await self._stream_completion(dispatch, request)
+            answered_at = await self._stream_completion(dispatch, request)
         except InvalidPromptError as error:
             self.engine.fail_request(attempt_id, "none", self._host.clock.get_time())
             self._end_attempt(attempt_id, "failed", str(error), 400)
@@ -286,14 +287,16 @@ class Enrolment:
                 elif not self._reject_unlisted_variant(dispatch):
                     await self._handle_error(attempt_id, error)
         else:
-            await self._complete_request(dispatch, request)
+            await self._complete_request(dispatch, request, answered_at)
 
-    async def _complete_request(self, dispatch: Dispatch, request: Request) -> None:
+    async def _complete_request(
+        self, dispatch: Dispatch, request: Request, answered_at: float
+    ) -> None:
         attempt_id = dispatch.attempt_id
         completion = self.engine.requests.by_attempt[attempt_id].attempt.output.completion
         budget_tokens = dispatch.sampling.thinking_budget_tokens or 0
         rejection = request.conversation.budget_rejection
-        if error := await self._breaker.find_wrong_model(completion, dispatch.variant):
+        if error := await self._breaker.find_wrong_model(completion, dispatch.variant, answered_at):
             self._end_attempt(attempt_id, "aborted", f"the server failed: {error}")
         elif not dispatch.variant and self._model.is_variant(self._info, dispatch.model_name):
             dispatch.variant = dispatch.model_name
@@ -312,15 +315,18 @@ class Enrolment:
             self._end_attempt(dispatch.attempt_id, "failed", UNLISTED_VARIANT_CAUSE, 404)
         return is_unlisted
 
-    async def _stream_completion(self, dispatch: Dispatch, request: Request) -> None:
+    async def _stream_completion(self, dispatch: Dispatch, request: Request) -> float:
+        """Return the time of the first output, or infinity if the response has none."""
         engine, attempt_id, task = self.engine, dispatch.attempt_id, asyncio.current_task()
         get_time, sampling = self._host.clock.get_time, dispatch.sampling
         prefill = find_repeated_prefill(request, self._info)
         open_request = engine.requests.by_attempt[attempt_id]
         completion = open_request.attempt.output.completion
         responses: list[OpenResponse] = []
+        answered_at = math.inf
 
         def deliver_chunk(chunk: Chunk) -> None:
+            nonlocal answered_at
             if prefill:
                 chunk.remove_message_prefix(prefill)
             # A cancelled request stays open until its task runs again.
@@ -328,11 +334,12 @@ class Enrolment:
                 return
             if sampling.returns_token_data:
                 self._collect_tokens(attempt_id, chunk, sampling.is_text_completion)
-            had_output = completion.has_output
-            needs_update = engine.accept_chunk(attempt_id, chunk, get_time())
-            if not had_output and completion.has_output and not completion.finish_reason:
-                self._poller.add_stream(open_request, responses[-1])
-                self._host.polls.add_poll(engine.spec.engine, self._read_streams)
+            needs_update = engine.accept_chunk(attempt_id, chunk, now := get_time())
+            if completion.has_output and now < answered_at:
+                answered_at = now
+                if responses and not completion.finish_reason:
+                    self._poller.add_stream(open_request, responses[-1])
+                    self._host.polls.add_poll(engine.spec.engine, self._read_streams)
             if needs_update:
                 self._host.update_engine(engine, engine.advance)
 
@@ -348,6 +355,7 @@ class Enrolment:
             # An unstreamed response is delivered in this task, which can have cancelled itself.
             if self._tasks.get(attempt_id) is not task:
                 raise asyncio.CancelledError
+        return answered_at
 
     def _read_streams(self) -> bool:
         if has_streams := bool(self._poller.streams):

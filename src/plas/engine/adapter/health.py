@@ -77,6 +77,8 @@ class CircuitBreaker:
         """A suspicion that only a new enrolment clears."""
         self._back_off_error: ServerError | None = None
         self._has_answered = False
+        self._listed_at = -math.inf
+        """The start of the latest probe that has found the model."""
         self._has_failure = asyncio.Event()
         self._check_result: asyncio.Future[bool] = asyncio.Future()
         self._model_probe = SharedProbe(self._fetch_model_list)
@@ -90,9 +92,9 @@ class CircuitBreaker:
         return await asyncio.shield(self._check_result)
 
     async def find_wrong_model(
-        self, completion: Completion, variant: str = ""
+        self, completion: Completion, variant: str = "", answered_at: float = math.inf
     ) -> ServerError | None:
-        """Return an error if the response can be that of another model."""
+        """Return an error if the response, begun by `answered_at`, can be another model's."""
         self._has_answered = True
         info, name = self._info, completion.model
         if (
@@ -102,6 +104,8 @@ class CircuitBreaker:
         ):
             return self._disqualify(ModelMismatchError(f"it has answered with the model {name!r}"))
         # A server can repeat the request's `model`, and a proxy can name any of its deployments.
+        if self._listed_at > answered_at and self._disqualification is None:
+            return None
         error = await self.refresh_model_list()
         return error if isinstance(error, ModelMismatchError) else None
 
@@ -278,11 +282,13 @@ class CircuitBreaker:
         return self._apply_model_list(await self._fetch_model_list())
 
     async def _fetch_model_list(self) -> list[Model] | ServerError:
+        started_at = self._host.clock.get_time()
         try:
             self._model.check_name(self._info.model)
             select_model(models := await fetch_models(self._client), self._info.model)
         except ServerError as error:
             return error
+        self._listed_at = max(self._listed_at, started_at)
         return models
 
     def _apply_model_list(self, result: list[Model] | ServerError) -> ServerError | None:
