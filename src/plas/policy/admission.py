@@ -20,6 +20,8 @@ MIN_QUEUE_LOAD = 0.05
 """The least limit for a first request. Such a backlog keeps engines busy and wastes little time."""
 MIN_RETRY_QUEUE_LOAD = 0.02
 """The least limit for a retry, so that retries get the capacity that first requests leave."""
+MAX_EXCESS_QUEUE_LOAD = 0.04
+"""The limit for the backlog of one tenant that is above its share."""
 BACKLOG_PER_SERVICE = 0.3
 """The backlog that admitting programs adds, per second of their expected service."""
 LIGHT_FOREGROUND_LOAD = 0.25
@@ -72,17 +74,24 @@ class Admission:
             return Rejection("tenant_share", RETRY_AFTER_S)
         return Rejection("backlog", RETRY_AFTER_S)
 
+    def check_excess(self, tenant: Tenant, is_above_share: bool) -> Rejection | None:
+        """Keep the backlog of a tenant above its share small, because promotions ignore shares."""
+        is_excess = is_above_share or self._tenants.floods_others(tenant)
+        if is_excess and self.compute_queue_load(tenant.waiting_us) > MAX_EXCESS_QUEUE_LOAD:
+            return Rejection("tenant_share", RETRY_AFTER_S)
+        return None
+
     def delays_others(self, tenant: Tenant) -> bool:
         """Return whether `tenant` has a large backlog, while other tenants start most programs."""
         return (
-            self._compute_queue_load(tenant.load.backlog_us) > MIN_QUEUE_LOAD
+            self.compute_queue_load(tenant.load.backlog_us) > MIN_QUEUE_LOAD
             and tenant.admitted_count < self._tenants.admitted_count / 2
         )
 
     def update(self) -> None:
         """Apply the tenants' last measurement."""
         total = self._tenants.total
-        self.queue_load = self._compute_queue_load(total.backlog_us)
+        self.queue_load = self.compute_queue_load(total.backlog_us)
         if self.queue_load <= MIN_QUEUE_LOAD:
             self.peak_foreground_rate = 0.0
         foreground_rate = total.foreground_us / 1e6 / RECENT_S
@@ -98,12 +107,12 @@ class Admission:
         peak_foreground_load = self.peak_foreground_rate / self.total_speed
         return max(self.max_queue_load * (1 - peak_foreground_load), MIN_QUEUE_LOAD)
 
-    def _compute_queue_load(self, backlog_us: float) -> float:
+    def compute_queue_load(self, backlog_us: float) -> float:
         return backlog_us / 1e6 / self._drain_time_s / self.total_speed
 
     def _compute_reserved_share(self) -> float:
         # The next measurement can count a new program twice: as backlog and as growth.
-        unmeasured_load = self._compute_queue_load(2 * self._tenants.unmeasured_us)
+        unmeasured_load = self.compute_queue_load(2 * self._tenants.unmeasured_us)
         return min(MIN_RESERVED_SHARE + unmeasured_load / self.compute_limit(), MAX_RESERVED_SHARE)
 
     def _has_capacity(
@@ -119,6 +128,6 @@ class Admission:
             # can finish on time, they are paced, and wait until the limit has room for all of them.
             if load.pending_us > 1e6 * RETRY_AFTER_S * self.total_speed:
                 return False
-            rejected_load = self._compute_queue_load(BACKLOG_PER_SERVICE * load.rejected_us)
+            rejected_load = self.compute_queue_load(BACKLOG_PER_SERVICE * load.rejected_us)
             limit = max(limit - rejected_load, MIN_RETRY_QUEUE_LOAD)
-        return self._compute_queue_load(backlog_us) <= (1 - reserved_share) * limit
+        return self.compute_queue_load(backlog_us) <= (1 - reserved_share) * limit

@@ -14,11 +14,17 @@ from typing import Annotated, Generic, TypeVar
 import msgspec
 
 from plas.protocol.cost_model import MAX_NUM_SEQS, MAX_STEP_TOKENS, PS_PER_S, CostModel
-from plas.protocol.priority import Priority
+from plas.protocol.priority import BACKGROUND, BATCH, EXCESS, Priority
 
 PROMOTED_LEVEL = -1
 BACKGROUND_LEVEL = 64
-"""Foreground requests have the levels from 0 to below this, and background requests the rest."""
+"""Foreground requests have the levels from 0 to below this."""
+EXCESS_LEVEL = 1024
+BATCH_LEVEL = 2048
+FIRST_LEVELS = {BACKGROUND: BACKGROUND_LEVEL, EXCESS: EXCESS_LEVEL, BATCH: BATCH_LEVEL}
+
+EXCESS_SLOWDOWN = 3.6
+"""The prefills of excess requests may lengthen a step to this multiple of its overhead."""
 PROMOTION_QUANTUM_TOKENS = 64
 """A promoted request keeps `PROMOTED_LEVEL` for this many output tokens."""
 SLACK_HORIZON_STEPS = 80
@@ -67,6 +73,8 @@ class Request(msgspec.Struct, Generic[HandleT], gc=False, eq=False):
     """The tokens that are still to prefill. The caller updates this before `plan_prefill`."""
     prefill_token_s: float
     """The time to prefill one token at the end of the prompt."""
+    priority: Priority
+    step_overhead_s: float
     level: int = 0
     """A lower level runs first and preempts. Requests of one level run in order of arrival."""
 
@@ -89,6 +97,8 @@ def create_request(
         overdue_at=math.inf if priority.overdue_in_s is None else now + priority.overdue_in_s,
         prefill_tokens=prompt_tokens,
         prefill_token_s=cost_model.compute_prefill_ps(prompt_tokens, 1) / PS_PER_S,
+        priority=priority,
+        step_overhead_s=cost_model.step_overhead_s,
     )
     request.level = compute_level(request, attained_service_us, 0)
     return request
@@ -102,11 +112,12 @@ def compute_level(request: Request[HandleT], attained_service_us: int, output_to
     """
     if request.overdue_at < math.inf and output_tokens < PROMOTION_QUANTUM_TOKENS:
         return PROMOTED_LEVEL
+    attained_service_us = int(attained_service_us / request.priority.weight)
     if request.token_interval_s < math.inf:
         return attained_service_us.bit_length()
     # A waiting request holds its context or must recompute it, so large contexts run first.
     doublings = math.log2(1 + (attained_service_us << 32) / (1 + request.prompt_tokens) ** 2)
-    return BACKGROUND_LEVEL + int(4 * doublings)
+    return FIRST_LEVELS[request.priority.deferred_class] + int(4 * doublings)
 
 
 def compute_step_limit_s(request: Request[HandleT], output_tokens: int, now: float) -> float:
@@ -154,6 +165,8 @@ def plan_prefill(
             foreground = [r for r in foreground if r.prefill_tokens < SHORT_PREFILL_TOKENS]
         ratio = FOREGROUND_PREFILL_RATIO * min(decode_step_s / shortest.token_interval_s, 1)
         return foreground, max(spare_s, ratio * decode_step_s)
+    if any(request.priority.deferred_class is EXCESS for request in prefilling):
+        spare_s = max(spare_s, EXCESS_SLOWDOWN * first.step_overhead_s - decode_step_s)
     if first.level == PROMOTED_LEVEL:
         return prefilling, max(spare_s, PROMOTED_PREFILL_RATIO * decode_step_s)
     return prefilling, spare_s

@@ -8,9 +8,10 @@ from plas.policy.contexts import get_program_state
 from plas.policy.engines import Restriction
 from plas.policy.heap import KeyedHeap
 from plas.policy.promotion import DISPATCH_WINDOW_S, PromotionQueue
+from plas.policy.spare_queue import SpareQueue
 from plas.policy.tenants import Tenant
 from plas.policy.views import OpenCall
-from plas.protocol.priority import BACKGROUND, FOREGROUND, PriorityClass
+from plas.protocol.priority import BACKGROUND, FOREGROUND, SPARE_CLASSES, PriorityClass
 
 
 class QueueEntry(msgspec.Struct, gc=False):
@@ -19,6 +20,7 @@ class QueueEntry(msgspec.Struct, gc=False):
     priority_class: PriorityClass
     cost_us: int
     """What it would cost to promote the call once."""
+    is_young: bool
     restriction: Restriction = ()
     """Its restriction when it last found no engine."""
 
@@ -33,6 +35,8 @@ class CallQueue:
 
     def __init__(self, promotions: PromotionQueue) -> None:
         self.call_count = 0
+        """Without the calls of `SPARE_CLASSES`."""
+        self._spare_queues = {priority_class: SpareQueue() for priority_class in SPARE_CLASSES}
         self._promotions = promotions
         self._heaps: dict[PriorityClass, dict[Restriction, KeyedHeap[OpenCall]]] = {
             FOREGROUND: {},
@@ -41,28 +45,46 @@ class CallQueue:
         self._not_promoted: KeyedHeap[OpenCall] = KeyedHeap()
 
     def add_call(
-        self, call: OpenCall, priority_class: PriorityClass, cost_us: int, key: float
+        self,
+        call: OpenCall,
+        priority_class: PriorityClass,
+        cost_us: int,
+        key: float,
+        is_young: bool,
     ) -> None:
         state = get_program_state(call.member)
         state.tenant.waiting_us += cost_us
         self.call_count += 1
-        call.policy_state = QueueEntry(priority_class, cost_us)
+        state.tenant.queued_count += 1
+        state.tenant.queued_young_count += is_young
+        call.policy_state = QueueEntry(FOREGROUND, cost_us, is_young)
         self._not_promoted.push(call, call.wait_started_at)
         if priority_class is FOREGROUND:
             self._push_call(call, key)
         else:
-            self.demote_call(call)
+            self.demote_call(call, priority_class, key)
 
-    def demote_call(self, call: OpenCall) -> None:
+    def demote_call(self, call: OpenCall, priority_class: PriorityClass, key: float) -> None:
+        """Move a foreground or background call to a lower class. A spare class uses `key`."""
         self.require_promotion(call)
-        _get_entry(call).priority_class = BACKGROUND
-        self._push_call(call, call.program.attained_service_us)
+        entry = _get_entry(call)
+        entry.priority_class = priority_class
+        if priority_class is BACKGROUND:
+            weight = get_program_state(call.member).tenant.settings.weight
+            self._push_call(call, call.program.attained_service_us / weight)
+        else:
+            self.call_count -= 1
+            self._spare_queues[priority_class].add_call(call, entry.restriction, key)
 
     def update_restriction(self, call: OpenCall, restriction: Restriction) -> bool:
         """Move `call` to the heap of `restriction`, and return whether it was in another."""
         entry = _get_entry(call)
         if restriction == entry.restriction:
             return False
+        if (spare_queue := self._spare_queues.get(entry.priority_class)) is not None:
+            entry.restriction = restriction
+            spare_queue.replace_restriction(call, restriction)
+            return True
         key = self._heaps[entry.priority_class][entry.restriction].get_key(call)
         self.require_promotion(call)
         entry.restriction = restriction
@@ -72,6 +94,9 @@ class CallQueue:
     def require_promotion(self, call: OpenCall) -> None:
         """Let the queued `call` leave the queue by promotion only."""
         entry = _get_entry(call)
+        if (spare_queue := self._spare_queues.get(entry.priority_class)) is not None:
+            spare_queue.discard_call(call)
+            return
         heaps = self._heaps[entry.priority_class]
         if (heap := heaps.get(entry.restriction)) is not None:
             heap.discard(call)
@@ -82,14 +107,23 @@ class CallQueue:
         entry = _get_entry(call)
         state = get_program_state(call.member)
         state.tenant.waiting_us -= entry.cost_us
-        self.call_count -= 1
+        state.tenant.queued_count -= 1
+        state.tenant.queued_young_count -= entry.is_young
+        self.call_count -= entry.priority_class not in SPARE_CLASSES
         self.require_promotion(call)
         self._not_promoted.discard(call)
         self._promotions.remove_call(call)
         return entry
 
     def has_calls(self, priority_class: PriorityClass) -> bool:
-        return bool(self._heaps[priority_class])
+        return bool(self._heaps.get(priority_class) or self._spare_queues.get(priority_class))
+
+    def has_less_served_tenant(self, priority_class: PriorityClass, tenant: Tenant) -> bool:
+        return self._spare_queues[priority_class].has_less_served_tenant(tenant)
+
+    def has_unrestricted_calls(self) -> bool:
+        """Return whether a foreground or background call waits for any engine."""
+        return any(() in heaps for heaps in self._heaps.values())
 
     def has_only_restricted_calls(self, priority_class: PriorityClass) -> bool:
         return self.has_calls(priority_class) and () not in self._heaps[priority_class]
@@ -98,6 +132,8 @@ class CallQueue:
         self, priority_class: PriorityClass, skipped: Container[Restriction]
     ) -> OpenCall | None:
         """Return the call with the lowest key among those whose restriction is not `skipped`."""
+        if (spare_queue := self._spare_queues.get(priority_class)) is not None:
+            return spare_queue.get_first(skipped)
         keys = {
             call: heap.get_key(call)
             for restriction, heap in self._heaps[priority_class].items()

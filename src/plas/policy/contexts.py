@@ -8,7 +8,7 @@ import msgspec
 from plas.policy.engines import EngineLoad, EnginePool
 from plas.policy.tenants import Tenant
 from plas.policy.views import OpenCall, PoolMember, Program
-from plas.protocol.priority import FOREGROUND, PriorityClass
+from plas.protocol.priority import PriorityClass
 from plas.protocol.segments import SEGMENT_BYTES
 
 MAX_BRANCH_COUNT = 16
@@ -24,6 +24,9 @@ class ProgramState(msgspec.Struct, gc=False, eq=False):
     counted_service_us: int
     counted_total_us: int
     """The service in this model, and in all models, that the measurements include."""
+    is_batch: bool = False
+    is_in_majority: bool = False
+    """Whether its tenant was starting a large part of all programs when it arrived."""
     loads: list[EngineLoad] = []
     """The engines that hold one of its contexts, as far as they have reported."""
     last_load: EngineLoad | None = None
@@ -93,7 +96,9 @@ class ContextTracker:
 
     def add_program(self, program: Program, member: PoolMember, tenant: Tenant) -> None:
         counted_total_us = program.attained_service_us if member.service_us else 0
-        member.policy_state = state = ProgramState(tenant, member.service_us, counted_total_us)
+        member.policy_state = state = ProgramState(
+            tenant, member.service_us, counted_total_us, program.is_batch
+        )
         self._states[member.tenant, member.program_id] = state
         self._successors.return_count += bool(member.last_engine and not member.service_us)
 
@@ -154,8 +159,8 @@ class ContextTracker:
         if not call.parent_tokens:
             prefill_us = 0  # Its estimate ignores a cached prefix, which can be most of the prompt.
         state.tenant.waiting_us += prefill_us
-        load.call_count += 1
-        load.foreground_call_count += priority_class is FOREGROUND
+        state.tenant.recent_us += state.tenant.call_us
+        load.add_calls(1, priority_class)
         load.deadline_weight += deadline_weight
         load.add_tokens(tokens, priority_class)
         call.policy_state = Binding(load, tokens, priority_class, deadline_weight, prefill_us)
@@ -169,8 +174,7 @@ class ContextTracker:
         state.tenant.bound_tokens -= binding.tokens
         state.tenant.waiting_us -= binding.prefill_us
         load = binding.load
-        load.call_count -= 1
-        load.foreground_call_count -= binding.priority_class is FOREGROUND
+        load.add_calls(-1, binding.priority_class)
         load.deadline_weight -= binding.deadline_weight
         branch_loads = state.branch_loads
         branch_loads.pop(call.record.parent or "", None)

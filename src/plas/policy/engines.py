@@ -9,7 +9,7 @@ from plas.policy.batching import is_long_stream
 from plas.policy.views import EngineHandle, OpenCall
 from plas.protocol.cost_model import PS_PER_S
 from plas.protocol.engines import EngineSpec
-from plas.protocol.priority import BACKGROUND, FOREGROUND, PriorityClass
+from plas.protocol.priority import BACKGROUND, FOREGROUND, SPARE_CLASSES, PriorityClass
 
 CANDIDATE_COUNT = 16
 """A placement compares this many engines, so its cost does not grow with the shard."""
@@ -57,6 +57,9 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
     foreground_call_count: int = 0
     context_tokens: int = 0
     foreground_tokens: int = 0
+    spare_call_count: int = 0
+    spare_tokens: int = 0
+    """The load of excess and batch calls, which no other field includes."""
     other_call_count: int = 0
     other_tokens: int = 0
     """The parts of `call_count` and `context_tokens` that stand for the load of other shards."""
@@ -78,8 +81,20 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
     loads_end_at: float = -math.inf
     """With a host tier, when the foreground calls' prefills and loads are expected to end."""
 
+    def add_calls(self, call_count: int, priority_class: PriorityClass) -> None:
+        """Add bound calls, or remove them if `call_count` is negative. `add_tokens` must follow."""
+        if priority_class in SPARE_CLASSES:
+            self.spare_call_count += call_count
+            return
+        self.call_count += call_count
+        if priority_class is FOREGROUND:
+            self.foreground_call_count += call_count
+
     def add_tokens(self, token_count: int, priority_class: PriorityClass) -> None:
         """Add context tokens, or remove them if `token_count` is negative."""
+        if priority_class in SPARE_CLASSES:
+            self.spare_tokens += token_count
+            return
         self.context_tokens += token_count
         if priority_class is FOREGROUND:
             self.foreground_tokens += token_count

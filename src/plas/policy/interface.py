@@ -69,7 +69,9 @@ class Policy(Protocol):
     def record_admission(self, tenant: str, is_retry: bool, is_batch: bool = False) -> None:
         """Every model that the new program is expected to use has accepted it."""
 
-    def check_call(self, member: PoolMember, prompt_tokens: int, now: float) -> float | None:
+    def check_call(
+        self, member: PoolMember, prompt_tokens: int, now: float, is_batch: bool = False
+    ) -> float | None:
         """Return None to admit a further call of an admitted program, or else the retry delay.
 
         `prompt_tokens` lacks the outputs of the calls that the call extends and that are not final.

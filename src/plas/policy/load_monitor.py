@@ -5,10 +5,13 @@ import math
 import msgspec
 
 from plas.policy.admission import Admission
+from plas.policy.contexts import ProgramState
 from plas.policy.demand import DemandAverages, DemandEstimator
 from plas.policy.parameters import PlasParameters
 from plas.policy.priority import HISTORY_S, SavedScale, ServiceScale, update_relaxation
-from plas.policy.tenants import SavedTenant, Tenant, Tenants
+from plas.policy.shares import TenantShares
+from plas.policy.tenants import SavedTenant, Tenants
+from plas.policy.views import OpenCall
 from plas.protocol.priority import PriorityClass
 
 MEASURE_INTERVAL_S = 4.0
@@ -26,12 +29,18 @@ class SavedState(msgspec.Struct):
     relaxation: float = 0.0
     peak_foreground_rate: float = 0.0
     demand: DemandAverages = msgspec.field(default_factory=DemandAverages)
+    minority_scale: SavedScale | None = None
 
 
 class LoadMonitor:
     def __init__(self, parameters: PlasParameters, drain_time_s: float) -> None:
         self.tenants = Tenants()
+        self.batch_tenants = Tenants()
+        """Batch programs count only here, so they affect no other measurement."""
+        self.shares = TenantShares(self.tenants)
         self.scale = ServiceScale(parameters.foreground_share)
+        self._minority_scale = ServiceScale(parameters.foreground_share)
+        """It omits the programs of a majority, which would make all others look long."""
         self.admission = Admission(parameters.max_queue_load, drain_time_s, self.tenants)
         self.demand = DemandEstimator()
         self.next_measure_at = self._next_scale_at = -math.inf
@@ -41,13 +50,35 @@ class LoadMonitor:
 
     def set_parameters(self, parameters: PlasParameters) -> None:
         self._parameters = parameters
-        self.scale.foreground_share = parameters.foreground_share
+        for scale in (self.scale, self._minority_scale):
+            scale.foreground_share = parameters.foreground_share
         self.admission.max_queue_load = parameters.max_queue_load
         self.slowdown_target = parameters.compute_slowdown_target(self._relaxation)
 
-    def add_service(self, tenant: Tenant, service_us: int, priority_class: PriorityClass) -> None:
-        self.demand.service_us += service_us
-        tenant.add_service(service_us, priority_class)
+    def get_scale_us(self, state: ProgramState) -> float:
+        scale_us, minority_us = self.scale.scale_us, self._minority_scale.scale_us
+        is_larger = scale_us < minority_us < math.inf
+        return minority_us if is_larger and not state.is_in_majority else scale_us
+
+    def is_young(self, state: ProgramState) -> bool:
+        weight = max(state.tenant.relative_weight, 1.0)
+        return state.counted_total_us <= weight * self.get_scale_us(state)
+
+    def count_service(
+        self, call: OpenCall, state: ProgramState, priority_class: PriorityClass
+    ) -> None:
+        """Load counts this model's service. The scale, like priority, counts that of all models."""
+        service_us, total_us = call.member.service_us, call.program.attained_service_us
+        new_us, tenant = service_us - state.counted_service_us, state.tenant
+        if not call.program.is_batch:
+            self.demand.service_us += new_us
+            self.scale.add_service(state.counted_total_us, total_us, new_us)
+            if not state.is_in_majority:
+                self._minority_scale.add_service(state.counted_total_us, total_us, new_us)
+            if self.is_young(state):
+                self.shares.add_young_service(tenant, new_us - tenant.call_us)
+        tenant.add_service(new_us, priority_class)
+        state.counted_service_us, state.counted_total_us = service_us, total_us
 
     def measure_load(self, overflow_us: float, now: float) -> None:
         """`overflow_us` is the cost of promoting the bound calls that exceed their caches."""
@@ -55,7 +86,7 @@ class LoadMonitor:
         self._measured_at, self.next_measure_at = now, now + MEASURE_INTERVAL_S
         admission, parameters = self.admission, self._parameters
         self.tenants.update(elapsed_s, overflow_us, self.scale.mean_us)
-        self.tenants.share_foreground(parameters.foreground_share * admission.total_speed)
+        self.batch_tenants.update(elapsed_s, 0.0, self.scale.mean_us)
         admission.update()
         limit_share = admission.queue_load / admission.compute_limit()
         self._relaxation = update_relaxation(self._relaxation, limit_share, elapsed_s)
@@ -69,6 +100,7 @@ class LoadMonitor:
         self._next_scale_at = now + SCALE_INTERVAL_S
         decay = math.exp(-SCALE_INTERVAL_S / HISTORY_S)
         self.scale.update(decay)
+        self._minority_scale.update(decay)
         return decay
 
     def save_state(self) -> bytes:
@@ -78,6 +110,7 @@ class LoadMonitor:
             relaxation=self._relaxation,
             peak_foreground_rate=self.admission.peak_foreground_rate,
             demand=self.demand.averages,
+            minority_scale=self._minority_scale.save_state(),
         )
         return msgspec.msgpack.encode(state)
 
@@ -85,6 +118,8 @@ class LoadMonitor:
         saved = msgspec.msgpack.decode(state, type=SavedState)
         if saved.scale is not None:
             self.scale.restore_state(saved.scale)
+        if saved.minority_scale is not None:
+            self._minority_scale.restore_state(saved.minority_scale)
         self.tenants.restore_state(saved.tenants)
         self._relaxation = saved.relaxation
         self.admission.peak_foreground_rate = saved.peak_foreground_rate

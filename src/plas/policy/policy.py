@@ -10,6 +10,7 @@ from collections.abc import Mapping
 
 import msgspec
 
+from plas.policy.batch_admission import BatchAdmission
 from plas.policy.batching import SHORT_PREFILL_TOKENS
 from plas.policy.call_queue import CallQueue
 from plas.policy.contexts import ContextTracker, ProgramState, get_binding, get_program_state
@@ -31,14 +32,17 @@ from plas.policy.promotion import (
     estimate_promotion_us,
 )
 from plas.policy.slots import ActiveSlots, count_slots
+from plas.policy.spare_placement import SparePlacement
 from plas.policy.tiers import TieredPlacement
 from plas.policy.views import EngineHandle, OpenCall, PoolMember, Program
 from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.engines import WHOLE_ENGINE, EngineSpec, EngineStatus, Finished, ReleaseContext
 from plas.protocol.priority import (
     BACKGROUND,
-    BACKGROUND_PRIORITY,
+    BATCH,
+    EXCESS,
     FOREGROUND,
+    SPARE_CLASSES,
     WAIT_TIMEOUT_CAUSE,
     Priority,
     PriorityClass,
@@ -64,6 +68,10 @@ class PlasPolicy:
         self._queue = CallQueue(self._promotions)
         self._monitor = LoadMonitor(PlasParameters(), settings.get_drain_time_s())
         self._tenants, self._admission = self._monitor.tenants, self._monitor.admission
+        self._batch_admission = BatchAdmission(
+            self._monitor.batch_tenants, self._admission, self._slots
+        )
+        self._spare_placement = SparePlacement(self._pool, self._queue, self._monitor)
         self._configure(has_host_tier=False)
         self._overdue_wait_s = compute_overdue_wait_s(settings)
         self._next_schedule_at = -math.inf
@@ -111,6 +119,7 @@ class PlasPolicy:
 
     def set_tenants(self, tenants: Mapping[str, TenantSettings]) -> None:
         self._tenants.replace_settings(tenants)
+        self._monitor.batch_tenants.replace_settings(tenants)
 
     def apply_limits(self) -> None:
         self._promotions.costs = self._build_costs()
@@ -119,37 +128,50 @@ class PlasPolicy:
     def check_admission(
         self, tenant: str, is_retry: bool, now: float, is_batch: bool = False
     ) -> Rejection | None:
+        if is_batch:
+            return self._batch_admission.check_new_program(tenant)
         state = self._tenants.ensure_tenant(tenant)
         if self._promotions.costs.shard_count > 1:
             self._admission.total_speed = self._predict_speed()
         rejection = self._slots.check_new_program(state, now)
+        is_above_share = self._monitor.shares.is_above_share(state, is_young=False)
+        rejection = rejection or self._admission.check_excess(state, is_above_share)
         rejection = rejection or self._admission.check_new_program(state, is_retry, now)
         if rejection is not None and not is_retry:
             self._monitor.demand.rejected_count += 1
         return rejection
 
     def record_admission(self, tenant: str, is_retry: bool, is_batch: bool = False) -> None:
+        if is_batch:
+            self._batch_admission.record_admission(tenant)
+            return
         self._tenants.record_admission(self._tenants.ensure_tenant(tenant), is_retry)
         self._monitor.demand.admitted_count += 1
 
-    def check_call(self, member: PoolMember, prompt_tokens: int, now: float) -> float | None:
+    def check_call(
+        self, member: PoolMember, prompt_tokens: int, now: float, is_batch: bool = False
+    ) -> float | None:
         state = None if member.policy_state is None else get_program_state(member)
         if state is None or not state.call_count:
             if state is not None and not member.open_call_count:
                 state.max_slot_count = 1.0
-            return self._slots.check_call(member.tenant)
+            return self._slots.check_call(member.tenant, is_batch)
         slot_count = count_slots(min(prompt_tokens, self._limits.context_tokens))
         if slot_count <= state.max_slot_count:
             return None
-        if (retry_after_s := self._slots.check_call(member.tenant)) is None:
+        if (retry_after_s := self._slots.check_call(member.tenant, is_batch)) is None:
             self._raise_slots(member, slot_count)  # The call can wait for its dependencies.
         return retry_after_s
 
     def add_program(self, program: Program, member: PoolMember, now: float) -> None:
-        tenant = self._tenants.ensure_tenant(member.tenant)
+        tenants = self._monitor.batch_tenants if program.is_batch else self._tenants
+        tenant = tenants.ensure_tenant(member.tenant)
         tenant.program_count += 1
         self._contexts.add_program(program, member, tenant)
-        if member.service_us and self._monitor.scale.scale_us == math.inf:
+        get_program_state(member).is_in_majority = tenants.has_majority(tenant)
+        if program.is_batch:
+            self._batch_admission.record_arrival(member.tenant)
+        elif member.service_us and self._monitor.scale.scale_us == math.inf:
             self._monitor.scale.add_restored_program(program.attained_service_us)
 
     def remove_program(self, program: Program, member: PoolMember, now: float) -> None:
@@ -163,12 +185,16 @@ class PlasPolicy:
         is_restart = len(call.record.depends_on) > 1 or not call.parent_tokens
         if is_restart and state.branch_loads and member.open_call_count == 1:
             self._release_contexts(member, self._contexts.abandon_contexts(state), call.prompt)
+        if not state.is_batch and self._monitor.is_young(state):
+            self._monitor.shares.add_young_service(state.tenant, state.tenant.call_us)
         priority = self._compute_priority(call, now)
         priority_class = priority.get_class()
         is_short = priority_class is FOREGROUND and call.prompt_tokens < SHORT_PREFILL_TOKENS
         load = cached = self._contexts.find_cached_engine(call)
         if has_timed_out := call is self._timed_out_call:
             load = self._timed_out_call = None
+        elif priority_class in SPARE_CLASSES:
+            load = self._spare_placement.place_arrival(call, cached, priority_class)
         elif cached is None or not self._placement.can_return(call, cached, priority_class):
             load = None
             if is_short or not self._queue.has_calls(priority_class):
@@ -178,7 +204,12 @@ class PlasPolicy:
         if load is not None:
             self._bind_call(call, load, cached, priority, now)
             return
-        self._queue_call(call, priority_class, -math.inf if is_short else now + priority.slack_s)
+        key = -math.inf if is_short else now + priority.slack_s
+        if priority_class in SPARE_CLASSES:
+            # A young program goes on while its context is cached, as it would in the foreground.
+            is_cached = cached is not None and self._monitor.is_young(state)
+            key = -math.inf if is_cached else call.program.attained_service_us
+        self._queue_call(call, priority_class, key)
         if has_timed_out:
             self._queue.require_promotion(call)
         elif cached is not None and priority_class is BACKGROUND and state.call_count == 1:
@@ -199,20 +230,20 @@ class PlasPolicy:
         self._pool.call_count -= 1
         self._pool.prompt_tokens -= call.prompt_tokens
         if not state.call_count:
-            self._slots.remove_program(member.tenant, state.max_slot_count)
+            self._slots.remove_program(member.tenant, state.max_slot_count, state.is_batch)
         if engine is None:
             self._queue.remove_call(call)
             state.next_promotion_at = min(state.next_promotion_at, now)
             return
-        self._count_service(call)
-        if report is not None and report.prefill_tokens and not state.branch_loads:
+        self._monitor.count_service(call, state, get_binding(call).priority_class)
+        if report is not None and report.prefill_tokens:
             self._discount_recompute(call, engine, report)
         # What a call without a parent has found in the cache belongs to other programs too.
         shared_tokens = 0
         if report is not None and not call.parent_tokens:
             shared_tokens = max(report.cached_tokens, report.shared_tokens)
         load = self._contexts.release_call(call, shared_tokens, now)
-        if load.call_count + 1 >= load.slot_count:
+        if load.call_count + load.spare_call_count + 1 >= load.slot_count:
             self._next_schedule_at = now
         if report is None or report.outcome != "completed":
             self._handle_incomplete_attempt(call, report, now)
@@ -223,11 +254,13 @@ class PlasPolicy:
         self._next_schedule_at = now + SCHEDULE_INTERVAL_S
         self._contexts.expire_idle(now)
         self._pool.update_least_loaded()
-        if self._queue.call_count and self._pool.loads:
+        self._monitor.shares.update(now)
+        had_calls = self._queue.call_count > 0
+        if self._pool.loads:
             self._serve_promotions(now)
-            self._serve_queue(FOREGROUND, now)
-            self._serve_queue(BACKGROUND, now)
-        else:
+            for priority_class in filter(self._queue.has_calls, PriorityClass):
+                self._serve_queue(priority_class, now)
+        if not had_calls:
             for engine, command in plan_returns(self._pool, self._parameters.restore_watermark):
                 self._dispatcher.send_command(engine, command)
         if self._pool.call_count < len(self._pool.loads):
@@ -289,6 +322,7 @@ class PlasPolicy:
         self._slots.apply_shares(shares)
         self._promotions.costs.apply_shares(shares or [WHOLE_ENGINE])
         self._admission.total_speed = self._promotions.costs.total_speed
+        self._monitor.shares.total_speed = self._promotions.costs.total_speed
 
     def _predict_speed(self) -> float:
         """Return the shard's speed once the hosts know its claim, which a burst can have raised."""
@@ -306,14 +340,14 @@ class PlasPolicy:
         """Make `member`, which has a queued or bound call, take at least `slot_count` slots."""
         state = get_program_state(member)
         if slot_count > state.max_slot_count:
-            self._slots.add_slots(member.tenant, slot_count - state.max_slot_count)
+            self._slots.add_slots(member.tenant, slot_count - state.max_slot_count, state.is_batch)
             state.max_slot_count = slot_count
 
     def _add_call(self, call: OpenCall) -> ProgramState:
         state = get_program_state(call.member)
         self._contexts.deactivate(state)
         if not state.call_count:
-            self._slots.add_program(call.member.tenant, state.max_slot_count)
+            self._slots.add_program(call.member.tenant, state.max_slot_count, state.is_batch)
         state.call_count += 1
         self._raise_slots(call.member, count_slots(call.prompt_tokens + call.record.output_tokens))
         self._pool.call_count += 1
@@ -321,30 +355,30 @@ class PlasPolicy:
         return state
 
     def _compute_priority(self, call: OpenCall, now: float) -> Priority:
-        target = self._monitor.slowdown_target
-        scale_us = self._monitor.scale.scale_us * get_program_state(call.member).tenant.scale_ratio
-        return compute_priority(call, target, scale_us, self._overdue_wait_s, now)
+        monitor, state = self._monitor, get_program_state(call.member)
+        weight = state.tenant.relative_weight
+        if state.is_batch:
+            return Priority(deferred_class=BATCH, weight=weight)
+        if monitor.shares.is_above_share(state.tenant, monitor.is_young(state)):
+            return Priority(deferred_class=EXCESS, weight=weight)
+        target, scale_us = monitor.slowdown_target, monitor.get_scale_us(state)
+        return compute_priority(call, target, scale_us, self._overdue_wait_s, now, weight)
 
     def _update_priority(self, call: OpenCall, queued_class: PriorityClass, now: float) -> Priority:
-        """Return the priority of a queued call, which never returns to the foreground."""
-        if queued_class is BACKGROUND:
-            return BACKGROUND_PRIORITY
-        return self._compute_priority(call, now)
-
-    def _count_service(self, call: OpenCall) -> None:
-        """Load counts this model's service. The scale, like priority, counts that of all models."""
-        state = get_program_state(call.member)
-        service_us, total_us = call.member.service_us, call.program.attained_service_us
-        new_us = service_us - state.counted_service_us
-        self._monitor.add_service(state.tenant, new_us, get_binding(call).priority_class)
-        self._monitor.scale.add_service(state.counted_total_us, total_us, new_us)
-        state.counted_service_us, state.counted_total_us = service_us, total_us
+        """Return the priority of a queued call. A background call stays out of the foreground."""
+        priority = self._compute_priority(call, now)
+        if queued_class is BACKGROUND and priority.get_class() is FOREGROUND:
+            return Priority(weight=priority.weight)
+        return priority
 
     def _discount_recompute(self, call: OpenCall, engine: EngineHandle, report: Finished) -> None:
-        """Exclude from the demand the context that a program recomputes after it has moved here."""
+        """A recompute is no part of a tenant's share, nor of the demand after a move to here."""
         if (tokens := min(call.parent_tokens - report.cached_tokens, report.prefill_tokens)) > 0:
             cost_us = engine.spec.cost_model.compute_prefill_us(report.cached_tokens, tokens)
-            self._monitor.demand.service_us -= min(cost_us, report.service_us)
+            cost_us, state = min(cost_us, report.service_us), get_program_state(call.member)
+            state.tenant.recent_us = max(state.tenant.recent_us - cost_us, 0.0)
+            if not (state.branch_loads or state.is_batch):
+                self._monitor.demand.service_us -= cost_us
 
     def _handle_incomplete_attempt(
         self, call: OpenCall, report: Finished | None, now: float
@@ -383,7 +417,8 @@ class PlasPolicy:
         # The siblings of a fan-out share one recompute of their parent's context.
         shared_tokens = call.parent_tokens if call.member.scheduled_count > 1 else 0
         cost_us = estimate_promotion_us(spec, call.prompt_tokens, shared_tokens)
-        self._queue.add_call(call, priority_class, int(cost_us), key)
+        is_young = self._monitor.is_young(get_program_state(call.member))
+        self._queue.add_call(call, priority_class, int(cost_us), key, is_young)
 
     def _serve_promotions(self, now: float) -> None:
         """Give each engine promoted calls as fast as it serves them in the worst case."""
@@ -412,11 +447,16 @@ class PlasPolicy:
             and (call := self._queue.get_first(priority_class, blocked)) is not None
         ):
             priority = self._update_priority(call, priority_class, now)
-            if priority.get_class() is not priority_class:
-                self._queue.demote_call(call)  # Its siblings have added service.
+            if (new_class := priority.get_class()).value > priority_class.value:
+                # Its siblings have added service, or its tenant has begun to flood.
+                self._queue.demote_call(call, new_class, call.program.attained_service_us)
                 continue
             cached = self._contexts.find_cached_engine(call)
-            if (load := self._placement.select_engine(call, cached, priority, now)) is None:
+            if new_class in SPARE_CLASSES:
+                load = self._spare_placement.select_engine(call, cached, new_class)
+            else:
+                load = self._placement.select_engine(call, cached, priority, now)
+            if load is None:
                 restriction = self._pool.get_restriction(call)
                 if not self._queue.update_restriction(call, restriction):
                     blocked.add(restriction)
@@ -425,6 +465,7 @@ class PlasPolicy:
             self._bind_call(call, load, cached, priority, now)
 
     def _measure_load(self, now: float) -> None:
+        self._batch_admission.expire_admissions()
         self._monitor.measure_load(sum(map(estimate_overflow_us, self._pool.loads)), now)
         if not self._queue.call_count and self._admission.has_light_load():
             self._tenants.clear_pending_service()

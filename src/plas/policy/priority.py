@@ -8,7 +8,7 @@ from operator import mul, neg
 import msgspec
 
 from plas.policy.views import OpenCall
-from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
+from plas.protocol.priority import Priority
 
 TARGET_EXPONENT = 2.0
 """Beyond the service scale, a program's slowdown target rises with this power of its service."""
@@ -104,18 +104,24 @@ def update_relaxation(relaxation: float, limit_share: float, elapsed_s: float) -
 
 
 def compute_priority(
-    call: OpenCall, base_target: float, scale_us: float, queue_wait_s: float, now: float
+    call: OpenCall,
+    base_target: float,
+    scale_us: float,
+    queue_wait_s: float,
+    now: float,
+    weight: float = 1.0,
 ) -> Priority:
     """Return the priority of `call`.
 
     A program's slowdown target is `base_target` up to `scale_us` of attained service, and rises
     from there. Once it leaves slack for a wait of `queue_wait_s`, the call is a background call.
+    A `weight` above 1 multiplies `scale_us`.
     """
     program = call.program
-    ratio = program.attained_service_us / scale_us
+    ratio = program.attained_service_us / max(weight, 1.0) / scale_us
     target = base_target * ratio**TARGET_EXPONENT if ratio > 1 else base_target
     delay_s = program.delay_s + now - max(call.runnable_at, program.last_active_at)
     slack_s = (target - 1) * (now - program.admitted_at - delay_s) - delay_s
-    return (
-        BACKGROUND_PRIORITY if ratio > 1 and slack_s > queue_wait_s else Priority(target, slack_s)
-    )
+    if ratio > 1 and slack_s > queue_wait_s:
+        return Priority(weight=weight)
+    return Priority(target, slack_s, weight=weight)

@@ -163,6 +163,7 @@ class PromotionCosts:
         """
         slot_count = (1 + OUTPUT_ALLOWANCE) * slots.get_engine_limit() * self._equal_engine_count
         slot_count += count_slots(self._context_tokens) + (self.shard_count > 1)
+        slot_count += slots.batch_count
         min_tokens = min(prompt_tokens + 1, max(self._speeds))
         speeds = (item for tokens, item in self._speeds.items() if tokens >= min_tokens)
         speed, equal_speed = map(sum, zip(*speeds, strict=True))

@@ -19,6 +19,8 @@ that. A tenant alone therefore gets new programs up to 90% of the limit, and cal
 MIN_SLOT_RATIO = 0.25
 """A tenant yields only while it has over this ratio of the rejected tenant's slots per weight. A
 burst that fills the slots before it has any usage therefore does not reject a small tenant."""
+BATCH_SLOT_SHARE = 0.5
+"""Batch programs have this share of the limit in addition, and new ones get up to half of it."""
 RETRY_AFTER_S = 15.0
 
 _SLOT_PREFILL_PS = DEFAULT_COST_MODEL.compute_prefill_ps(0, SLOT_TOKENS)
@@ -54,9 +56,12 @@ class ActiveSlots:
         self.engine_count = 0.0
         """A shared engine counts in part."""
         self.used_count = 0.0
+        self.batch_count = 0.0
+        """The part of `used_count` that batch programs hold, which counts against no other."""
         self._program_count = 0
         self._limits = limits
-        self._used_by_tenant: dict[str, float] = {}
+        self._used_by_tenant: dict[tuple[str, bool], float] = {}
+        """By tenant and whether the programs are batch programs."""
         self._lightest_rejection = LightestRejection(RETRY_AFTER_S)
 
     def apply_shares(self, shares: Iterable[EngineShare]) -> None:
@@ -73,21 +78,22 @@ class ActiveSlots:
 
     def get_max_programs(self) -> float:
         """Return the most programs with an open call. A loss of engines can leave too many."""
-        return max(self.get_limit(), self._program_count)
+        return max(self.get_limit() + self.batch_count, self._program_count)
 
-    def add_program(self, tenant: str, slot_count: float) -> None:
+    def add_program(self, tenant: str, slot_count: float, is_batch: bool = False) -> None:
         self._program_count += 1
-        self.add_slots(tenant, slot_count)
+        self.add_slots(tenant, slot_count, is_batch)
 
-    def remove_program(self, tenant: str, slot_count: float) -> None:
+    def remove_program(self, tenant: str, slot_count: float, is_batch: bool = False) -> None:
         self._program_count -= 1
-        self.add_slots(tenant, -slot_count)
+        self.add_slots(tenant, -slot_count, is_batch)
 
-    def add_slots(self, tenant: str, slot_count: float) -> None:
+    def add_slots(self, tenant: str, slot_count: float, is_batch: bool = False) -> None:
         """Take slots for `tenant`, or free them if `slot_count` is negative."""
         self.used_count += slot_count
-        if used_count := self._used_by_tenant.pop(tenant, 0.0) + slot_count:
-            self._used_by_tenant[tenant] = used_count
+        self.batch_count += slot_count * is_batch
+        if used_count := self._used_by_tenant.pop((tenant, is_batch), 0.0) + slot_count:
+            self._used_by_tenant[tenant, is_batch] = used_count
 
     def check_new_program(self, tenant: Tenant, now: float) -> Rejection | None:
         """After a rejection for lack of slots, heavier tenants yield for `RETRY_AFTER_S`."""
@@ -95,18 +101,29 @@ class ActiveSlots:
             self._lightest_rejection.record_rejection(tenant, now)
             return Rejection("active_programs", RETRY_AFTER_S)
         lighter_tenant = self._lightest_rejection.find_lighter_tenant(tenant, now)
-        if lighter_tenant and self.used_count > self.get_limit() / 2:  # A burst can have ended.
+        if lighter_tenant and self._count_free() < self.get_limit() / 2:  # A burst can have ended.
             min_slot_count = MIN_SLOT_RATIO * self._count_weighted_slots(lighter_tenant)
             if self._count_weighted_slots(tenant) > min_slot_count:
                 return Rejection("tenant_share", RETRY_AFTER_S)
         return None
 
-    def check_call(self, tenant: str) -> float | None:
+    def has_batch_slot(self, tenant: str, pending_count: int) -> bool:
+        """Return whether a new batch program fits beside `pending_count` that have no call yet."""
+        free_count = BATCH_SLOT_SHARE / 2 * self.get_limit() - self.batch_count - pending_count
+        return self._used_by_tenant.get((tenant, True), 0.0) < FREE_SLOT_RATIO / 2 * free_count
+
+    def check_call(self, tenant: str, is_batch: bool = False) -> float | None:
         """Return None if an admitted program may take more slots, or else the retry delay."""
-        return None if self._is_within_ratio(tenant, FREE_SLOT_RATIO) else RETRY_AFTER_S
+        return None if self._is_within_ratio(tenant, FREE_SLOT_RATIO, is_batch) else RETRY_AFTER_S
 
     def _count_weighted_slots(self, tenant: Tenant) -> float:
-        return self._used_by_tenant.get(tenant.name, 0.0) / tenant.settings.weight
+        return self._used_by_tenant.get((tenant.name, False), 0.0) / tenant.settings.weight
 
-    def _is_within_ratio(self, tenant: str, ratio: float) -> bool:
-        return self._used_by_tenant.get(tenant, 0.0) < ratio * (self.get_limit() - self.used_count)
+    def _count_free(self, is_batch: bool = False) -> float:
+        if is_batch:
+            return BATCH_SLOT_SHARE * self.get_limit() - self.batch_count
+        return self.get_limit() - self.used_count + self.batch_count
+
+    def _is_within_ratio(self, tenant: str, ratio: float, is_batch: bool = False) -> bool:
+        used_count = self._used_by_tenant.get((tenant, is_batch), 0.0)
+        return used_count < ratio * self._count_free(is_batch)

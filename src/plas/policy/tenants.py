@@ -18,8 +18,16 @@ USAGE_S = 600.0
 """The time constant of the service that weights divide."""
 MAX_SAVED_TENANTS = 64
 """A shard's next owner gets the measurements of this many tenants."""
-DOMINANCE_GAIN = 40.0
-"""How steeply the service scale falls for a tenant that dominates an overloaded foreground."""
+SHARE_S = 15.0
+"""The time constant of the service by which queues order tenants."""
+INITIAL_CALL_US = 50_000.0
+CALL_WEIGHT = 1 / 16
+"""The weight of the latest call in the moving average of a tenant's service per call."""
+MAX_WEIGHT_RATIO = 1e4
+"""A limit on relative weights keeps an engine's levels within their ranges."""
+MAJORITY_SHARE = 1 / 3
+MIN_MAJORITY_COUNT = 30
+"""A tenant with this share of the recent programs, and this many, would set the service scale."""
 
 
 class TenantLoad(msgspec.Struct, gc=False, array_like=True):
@@ -65,8 +73,16 @@ class Tenant(msgspec.Struct, gc=False, eq=False):
     usage_us: float = 0.0
     usage_count: float = 0.0
     """Its service and the number of its new programs, each decaying over `USAGE_S`."""
-    scale_ratio: float = 1.0
-    """The factor by which its programs' service scale is reduced."""
+    recent_us: float = 0.0
+    """Its service, decaying over `SHARE_S`. A call counts as `call_us` until it ends."""
+    call_us: float = INITIAL_CALL_US
+    """The mean service of its recent calls."""
+    relative_weight: float = 1.0
+    """Its weight over the mean of all weights, each of which counts by its tenant's usage."""
+    is_flooding: bool = False
+    queued_count: int = 0
+    queued_young_count: int = 0
+    """The last three belong to `policy.shares`."""
     bound_tokens: int = 0
     waiting_us: int = 0
     """The cost of promoting each of its queued calls once, and of prefilling its bound calls."""
@@ -75,9 +91,14 @@ class Tenant(msgspec.Struct, gc=False, eq=False):
 
     def add_service(self, service_us: int, priority_class: PriorityClass) -> None:
         self.usage_us += service_us
+        self.recent_us = max(self.recent_us + service_us - self.call_us, 0.0)
+        self.call_us += CALL_WEIGHT * (service_us - self.call_us)
         self.load.pending_us -= service_us
         if priority_class is FOREGROUND:
             self.load.foreground_us += service_us
+
+    def compute_weighted_service_us(self) -> float:
+        return self.recent_us / self.settings.weight
 
     def compute_weighted_usage(self) -> float:
         """Return its recent service, or its backlog if that is larger, per unit of weight."""
@@ -118,6 +139,13 @@ class Tenants:
         times, so a tenant that starts no programs has no effect."""
         self.unmeasured_us = 0.0
         """The expected service of the programs that were admitted since the last `update`."""
+        self.total_weight = 1.0
+        """The sum of the weights of the tenants that had a program at the last `update`."""
+        self.has_weights = False
+        """Whether the tenants' weights differ."""
+        self._active_count = 0
+        """The number of those tenants, and of others that have started one within `USAGE_S`."""
+        self._usage_count = 0.0
         self._heaviest: Tenant | None = None
         self._max_usage = 0.0
         self._program_service_us = 0.0
@@ -154,12 +182,19 @@ class Tenants:
         if is_retry:
             tenant.load.rejected_us = max(tenant.load.rejected_us - service_us, 0.0)
         tenant.usage_count += 1
+        self._usage_count += 1
         tenant.admitted_count += 1
         tenant.load.pending_us += service_us
         self.total.pending_us += service_us
         self.unmeasured_us += service_us
         if tenant is self._heaviest:
             self.heaviest_load.pending_us += service_us
+
+    def floods_others(self, tenant: Tenant) -> bool:
+        return tenant.is_flooding and self._active_count > 1
+
+    def has_majority(self, tenant: Tenant) -> bool:
+        return tenant.usage_count > max(MAJORITY_SHARE * self._usage_count, MIN_MAJORITY_COUNT)
 
     def clear_pending_service(self) -> None:
         if self.total.pending_us:
@@ -190,8 +225,9 @@ class Tenants:
         """
         self._program_service_us = program_us
         self.unmeasured_us = 0.0
-        recent_decay, usage_decay, history_decay = (
-            math.exp(-elapsed_s / duration_s) for duration_s in (RECENT_S, USAGE_S, HISTORY_S)
+        share_decay, recent_decay, usage_decay, history_decay = (
+            math.exp(-elapsed_s / duration_s)
+            for duration_s in (SHARE_S, RECENT_S, USAGE_S, HISTORY_S)
         )
         tenants = self.by_name.values()
         token_us = overflow_us and overflow_us / (sum(t.bound_tokens for t in tenants) or 1)
@@ -205,6 +241,7 @@ class Tenants:
             load.foreground_us *= recent_decay
             load.rejected_us *= history_decay
             tenant.admitted_count *= recent_decay
+            tenant.recent_us *= share_decay
             tenant.usage_us *= usage_decay
             tenant.usage_count *= usage_decay
             tenant.measured_waiting_us = tenant.waiting_us
@@ -219,25 +256,20 @@ class Tenants:
         self.heaviest_load = copy(heaviest.load) if heaviest else TenantLoad()
         usage_sum = sum(t.admitted_count * t.compute_weighted_usage() for t in tenants)
         self.mean_usage = usage_sum / (self.admitted_count or 1)
+        self._usage_count = sum(tenant.usage_count for tenant in tenants)
+        self._compare_weights()
 
-    def share_foreground(self, max_foreground_rate: float) -> None:
-        """Stop a tenant from displacing the others by splitting its work into short programs.
-
-        `max_foreground_rate` is the foreground service per second that engines can hold on target.
-        """
-        total_us = self.total.foreground_us
-        overload = min(max(total_us / 1e6 / RECENT_S / max_foreground_rate - 1, 0), 1)
+    def _compare_weights(self) -> None:
         tenants = self.by_name.values()
-        total_weight = sum(tenant.settings.weight for tenant in tenants if tenant.program_count)
+        self.total_weight = sum(t.settings.weight for t in tenants if t.program_count) or 1.0
+        min_count = math.exp(-USAGE_S / RECENT_S)
+        self._active_count = sum(t.program_count + t.admitted_count > min_count for t in tenants)
+        self.has_weights = len({tenant.settings.weight for tenant in tenants}) > 1
+        usage_us = sum(tenant.usage_us for tenant in tenants) * self.has_weights
+        weighted_us = sum(tenant.usage_us * tenant.settings.weight for tenant in tenants)
         for tenant in tenants:
-            tenant.scale_ratio = 1.0
-            if overload and tenant.program_count:
-                share = tenant.load.foreground_us / total_us
-                excess = max(share - tenant.settings.weight / total_weight, 0)
-                # Squaring `excess` leaves the largest of many ordinary tenants almost unaffected.
-                # The second factor is 0 if no other tenant has foreground service to protect.
-                dominance = excess**2 * min(1, 4 * (1 - share)) ** 2
-                tenant.scale_ratio = math.exp(-DOMINANCE_GAIN * overload * dominance)
+            ratio = tenant.settings.weight * usage_us / weighted_us if usage_us else 1.0
+            tenant.relative_weight = min(max(ratio, 1 / MAX_WEIGHT_RATIO), MAX_WEIGHT_RATIO)
 
     def _estimate_program_us(self, tenant: Tenant) -> float:
         """Return the mean service of the tenant's programs. The shard's mean counts as one.

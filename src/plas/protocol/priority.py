@@ -16,9 +16,12 @@ restarts, because an unstreamed request reports none of the tokens that it has g
 class PriorityClass(Enum):
     FOREGROUND = auto()  # Engines hold its program at a slowdown target.
     BACKGROUND = auto()  # It gets the engine time that foreground calls leave.
+    EXCESS = auto()  # Its tenant floods the engines, and gets what other tenants leave.
+    BATCH = auto()  # It gets what all interactive programs leave.
 
 
-FOREGROUND, BACKGROUND = PriorityClass.FOREGROUND, PriorityClass.BACKGROUND
+FOREGROUND, BACKGROUND, EXCESS, BATCH = PriorityClass
+SPARE_CLASSES = (EXCESS, BATCH)
 
 
 class Priority(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -30,9 +33,13 @@ class Priority(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """None unless the call is promoted. After this long, nothing may delay its first token."""
     earlier_wait_s: float = 0.0
     """How long the program's earlier calls have waited. Only the baseline `autellix` uses it."""
+    deferred_class: PriorityClass = BACKGROUND
+    """The class of a call without a `slowdown_target`."""
+    weight: float = 1.0
+    """The tenant's weight relative to the others'. Attained service is divided by it."""
 
     def get_class(self) -> PriorityClass:
-        return FOREGROUND if self.slowdown_target < math.inf else BACKGROUND
+        return FOREGROUND if self.slowdown_target < math.inf else self.deferred_class
 
 
 BACKGROUND_PRIORITY = Priority()

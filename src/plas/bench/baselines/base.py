@@ -107,7 +107,9 @@ class BaselinePolicy(ABC):
             for call in calls:
                 self._route_call(call, now)
 
-    def check_call(self, member: PoolMember, prompt_tokens: int, now: float) -> float | None:
+    def check_call(
+        self, member: PoolMember, prompt_tokens: int, now: float, is_batch: bool = False
+    ) -> float | None:
         return None
 
     def save_state(self) -> bytes:

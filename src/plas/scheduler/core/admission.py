@@ -215,7 +215,7 @@ class Admission:
 
     def _admit_further_call(self, call: OpenCall, pool: ModelPool, now: float) -> None:
         program, prompt_tokens = call.program, call.prompt_tokens or call.known_prompt_tokens
-        retry_after_s = pool.policy.check_call(call.member, prompt_tokens, now)
+        retry_after_s = pool.policy.check_call(call.member, prompt_tokens, now, program.is_batch)
         cause = "the shard is at its limit on programs with an open call"
         if retry_after_s is None and pool.model not in program.members:
             retry_after_s = self._pool_admission.admit_to_further_model(program, pool, now)

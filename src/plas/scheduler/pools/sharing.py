@@ -140,7 +140,8 @@ class EngineSharing:
         return {name: math.ceil(demand) for name, demand in demands.items()}
 
     def _measure_demands(self, pool: ModelPool, engines: list[EngineHandle]) -> dict[int, float]:
-        calls = _list_scheduled_calls(pool)
+        """Batch calls take whatever is idle, so their engines count as spare and can be lent."""
+        calls = [call for call in _list_scheduled_calls(pool) if not call.program.is_batch]
         demands, shorter_tokens = {}, 0
         for tokens in sorted(set(map(self._get_context_tokens, engines))):
             if shorter_tokens:

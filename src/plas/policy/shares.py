@@ -1,0 +1,82 @@
+"""Finds the tenants whose young programs exceed their weighted share of the engines.
+
+Least attained service favors a tenant that splits its work into short programs, because those are
+always *young*: within the service scale. A fluid fair queue therefore serves every tenant's young
+calls at the rate that engines can hold on target. Ordinary traffic leaves that queue almost empty,
+however unevenly tenants divide it, and a tenant with a deep backlog in it is *flooding*.
+"""
+
+import math
+
+from plas.policy.tenants import SHARE_S, Tenant, Tenants
+
+YOUNG_LOAD = 0.6
+"""The share of the engines' time that young calls can take. Steps then take 2.5 times as long."""
+BURST_S = 2.0
+"""A tenant floods once its backlog in the fluid queue exceeds this much of the engines' time."""
+
+
+class TenantShares:
+    def __init__(self, tenants: Tenants) -> None:
+        self.total_speed = 1.0
+        """The owner keeps this current."""
+        self._tenants = tenants
+        self._backlogs_us: dict[Tenant, float] = {}
+        self._claims: dict[float, Tenant] = {}
+        """By weight, the least served tenant with a queued call."""
+        self._drained_at = -math.inf
+
+    def add_young_service(self, tenant: Tenant, service_us: float) -> None:
+        """Add an arriving call's expected service, or the error of that estimate at its end."""
+        backlog_us = self._backlogs_us.get(tenant, 0.0) + service_us
+        self._backlogs_us[tenant] = backlog_us
+        if backlog_us > self._get_burst_us():
+            tenant.is_flooding = True
+
+    def is_above_share(self, tenant: Tenant, is_young: bool) -> bool:
+        """Return whether a call of `tenant` gets only the capacity that other tenants leave."""
+        tenants = self._tenants
+        if not (self._claims or tenant.is_flooding):
+            return False
+        service_us, weight = tenant.compute_weighted_service_us(), tenant.settings.weight
+        capacity_us = 1e6 * SHARE_S * YOUNG_LOAD * self.total_speed
+        if tenants.floods_others(tenant) and service_us > capacity_us / tenants.total_weight:
+            return True
+        for other_weight, other in self._claims.items():
+            if other_weight != weight and other.compute_weighted_service_us() < service_us:
+                # A lighter tenant's claim holds only against old programs beyond a fixed share.
+                conditions = (
+                    not is_young,
+                    other_weight > weight,
+                    service_us > capacity_us / (weight + other_weight),
+                )
+                if sum(conditions) >= 2:
+                    return True
+        return False
+
+    def update(self, now: float) -> None:
+        self._drain_backlogs(now)
+        self._claims = {}
+        if self._tenants.has_weights:
+            waiting = (tenant for tenant in self._tenants.by_name.values() if tenant.queued_count)
+            by_service = sorted(waiting, key=Tenant.compute_weighted_service_us, reverse=True)
+            self._claims = {tenant.settings.weight: tenant for tenant in by_service}
+
+    def _drain_backlogs(self, now: float) -> None:
+        budget_us = 1e6 * YOUNG_LOAD * self.total_speed * min(now - self._drained_at, SHARE_S)
+        self._drained_at = now
+        backlogs_us, self._backlogs_us = self._backlogs_us, {}
+        burst_us = self._get_burst_us()
+        weight = sum(tenant.settings.weight for tenant in backlogs_us)
+        for tenant in sorted(backlogs_us, key=lambda t: backlogs_us[t] / t.settings.weight):
+            backlog_us = min(max(backlogs_us[tenant], 0.0), 2 * burst_us)
+            served_us = min(backlog_us, budget_us * tenant.settings.weight / max(weight, 1e-300))
+            budget_us -= served_us
+            weight -= tenant.settings.weight
+            # Calls that wait arrive no more, and would flood again as soon as they were released.
+            tenant.is_flooding &= backlog_us > served_us or tenant.queued_young_count > 0
+            if backlog_us > served_us or tenant.is_flooding:
+                self._backlogs_us[tenant] = backlog_us - served_us
+
+    def _get_burst_us(self) -> float:
+        return 1e6 * BURST_S * self.total_speed
