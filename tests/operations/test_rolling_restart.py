@@ -34,6 +34,13 @@ def test_status_waits_for_a_host_that_was_stopped_with_sigterm(start_cluster, st
     wait_until(lambda: run_plas("status", "--url", cluster.url).returncode == 0)
 
 
+def test_host_whose_servers_have_moved_to_other_hosts_has_not_departed():
+    tracker, host = DepartureTracker(), Mock()
+    for summary in (HostSummary("a", 1, 2), HostSummary("a", 1, 0, is_spare=True)):
+        tracker.update({host: Ping("engine_host", 0, summary)}, [], 0.0)
+    assert tracker.list_nodes() == []
+
+
 def test_node_is_departed_until_it_returns_or_the_timeout_after_its_end():
     tracker, host = DepartureTracker(), Mock()
     gateways = {Mock(get_peer_host=lambda: "10.0.0.1"): Ping("gateway") for _ in range(2)}

@@ -24,6 +24,8 @@ class HostSummary(msgspec.Struct, array_like=True, gc=False):
     """Of those engines whose server does not serve."""
     is_replaceable: bool = False
     """Its servers are discovered, and pass to other hosts, so its loss leaves none missing."""
+    is_spare: bool = False
+    """It has no engines because other hosts serve its servers, and it does not drain."""
 
 
 class ServerClaim(Message):

@@ -306,6 +306,7 @@ class EngineHost:
         missing_urls = [url for index, url in self._server_urls.items() if index not in engines]
         summary = HostSummary(self.name, self._incarnation, engine_count, missing_urls)
         summary.is_replaceable = self.on_server_assignment is not None
+        summary.is_spare = summary.is_replaceable and not (engine_count or self.is_draining)
         self._links.own_directory.set_host_summary(summary)
 
     def _schedule_flush(self) -> None:

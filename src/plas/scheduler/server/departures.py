@@ -26,7 +26,7 @@ class DepartureTracker:
         counts = Counter(f"scheduler {address}" for address in scheduler_addresses)
         draining_nodes = set()
         for connection, ping in pings.items():
-            if ping.host is not None and ping.host.engine_count:
+            if ping.host is not None and (ping.host.engine_count or ping.host.is_spare):
                 counts[f"engine {ping.host.name}"] = 1
             elif ping.host is not None:
                 draining_nodes.add(f"engine {ping.host.name}")
