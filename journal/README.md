@@ -33,6 +33,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 ## Gateway
 
 - [gateway-programs](gateway-programs.md): inferring the programs of stock clients.
+- [session-programs](session-programs.md): explicit programs on the shard of their session.
 - [request-hash](request-hash.md): recognizing a repeat by its bytes, not by its translation.
 - [gateway-translation](gateway-translation.md): forwarding, translating or rejecting each field.
 - [gateway-prompt-fidelity](gateway-prompt-fidelity.md): the same prompt as on the server's own route.
@@ -54,6 +55,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [server-health](server-health.md): whether the request or the server caused a failure.
 - [suspicion](suspicion.md): a suspected server keeps its open requests.
 - [server-discovery](server-discovery.md): finding servers by DNS or by a label selector.
+- [data-parallel](data-parallel.md): each rank behind one port as an engine.
 - [vllm-plugin](vllm-plugin.md): a scheduler plugin (removed), and vLLM without a GPU.
 
 ## Store

@@ -1,0 +1,56 @@
+# Explicit programs in a session
+
+## Problem
+
+A platform that names each turn of a conversation with `X-Program-Id` had its turns hashed over all shards. A shard has its own
+engines, so most turns recomputed their whole history. The gateway ignored a session header beside a program ID.
+
+The slot cannot simply follow the header. A read, a finish, a deletion or a retry can lack it or have another one, and a program
+of a released version is in the slot of its ID. Such a request would get 404, run a call twice, or restart the program's service.
+
+## Design
+
+The slot of the program's ID decides, once. A first call with a session makes that shard commit a *forwarding record*, unless the
+program exists there. The program is then stored under `ID \x1e HASH`, whose slot is the session's. No release has accepted that
+character in an ID, so no stored key changes its slot, and no client can name the stored ID.
+
+- **The record is a tombstone** whose state is the hash. Resizes, backups, a tenant's deletion and retention already treat
+  tombstones correctly, and an inferred session of the same name starts a successor, as after a deletion. An earlier prototype
+  let that session join the explicit program.
+- **The gateway follows it** in `Owners`, for every kind of request. Above that layer, and in response IDs, only the client's ID exists.
+- **A request with the header guesses.** If it continues a call, or is no submission, it goes to the stored ID first, and cannot
+  create a program there. A program exists under that ID only after its record was committed, so a hit needs no confirmation.
+- **Late changes** are checked at the record too, because only that shard knows that a resubmission has got 404.
+- **The cache.** A new program inherits the engines of the session's last result. The first program to do so consumes the hint, so
+  subagents that start together are placed by their prefixes. A finish counts as the end of a turn: the contexts are released
+  only while few programs have successors.
+
+| Request | Sequential commits before it is served |
+|---|---|
+| A follow-up or a read with the header | 0 |
+| A first call, or any request without the header | 1 |
+| A follow-up with another session | 2 |
+| A first chat completion with a history | 3, of which 1 is the usual `base_unknown` |
+
+## Result
+
+Claude Code traces at load 0.20 on 16 `tiered-cache` engines in 8 shards, 4 periods, seed 71, with program IDs and `finish`. The
+simulator is deterministic, and omits the extra commits.
+
+| | Short p99 | Prefill over the minimum |
+|---|---|---|
+| Before | 13.6 | 1.35 |
+| With sessions | 2.18 | 1.03 |
+
+## Options
+
+| Option | Why not |
+|---|---|
+| The session is part of the program's name | A request without the header names another program, and runs its call again |
+| Search every shard on a miss | Each new program would need all cells |
+| Keep the slot, and borrow the session's engine | Every shard would share every engine, which the progress bound pays for |
+| Always ask the slot of the ID first | One more commit in every call, and two cells for every follow-up |
+| A cache of records in the gateway | It saves a commit only for requests without the header. After a restore, a cached record could create a program that has none |
+| Expire the record with its program | The shards would need to agree on that. A deleted program's tombstone stays for the same reason: its ID must not run again |
+
+A rejected program keeps its record, so its retry goes to the first session's shard whatever its header.
