@@ -29,7 +29,8 @@ answer by itself, because only the shard knows whether a reservation or an equal
 means that nothing runs.
 
 At most 32 reservations are open, which bounds the work that a policy has accepted and not yet seen, and the capacity that a
-paused gateway wastes. A tenant with `concurrent_programs` has one at a time, since that limit counts only admitted programs.
+paused gateway wastes. Reservations count toward `concurrent_programs`. The first version allowed such a tenant one
+reservation per poll instead, which would have capped it at 20 programs per second and shard.
 
 ## Deadlines
 

@@ -38,7 +38,7 @@ REQUEST_TYPES = [
     ("chat/completions", completion_create_params.CompletionCreateParamsBase),
 ]
 IGNORED_FIELDS = """
-    metadata service_tier safety_identifier user user_profile_id workspace_id billing_policy betas
+    metadata safety_identifier user user_profile_id workspace_id billing_policy betas
     diagnostics inference_geo speed server_timeout_minutes fallbacks fallback_credit_token
     access_programs background_options storage_routing max_tool_calls stream_options
     cache_control *.cache_control *.prompt_cache_breakpoint prompt_cache_retention
@@ -56,6 +56,7 @@ IGNORED_FIELDS = """
 OTHER_FIELDS = {
     "model": "selects the servers",
     "store": "selects whether the prompt is kept",
+    "service_tier": "selects the service class",
     "prompt_cache_key": "scopes the call ID",
     "top_logprobs": "applies in Responses only if `include` asks for log probabilities",
     "truncation": "changes only an oversized prompt",

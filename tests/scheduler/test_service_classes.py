@@ -130,16 +130,16 @@ def test_tenants_take_turns_by_weight(harness, capacity):
 
 
 def test_waiting_programs_keep_to_the_tenants_limit(harness, capacity):
-    harness.shard.set_tenants({"t": TenantSettings(concurrent_programs=1)}, 1.0, harness.now)
-    first, second = submit(harness, "p0"), submit(harness, "p1")
-    capacity.add(2)
-    assert (is_released(first), is_released(second)) == (True, False)
+    harness.shard.set_tenants({"t": TenantSettings(concurrent_programs=2)}, 1.0, harness.now)
+    waiting = [submit(harness, f"p{index}") for index in range(3)]
+    capacity.add(3)
+    assert list(map(is_released, waiting)) == [True, True, False]
     submit(harness, "p0")
     capacity.add(0)
-    assert not is_released(second)
+    assert not is_released(waiting[2])
     harness.host.complete_next()
     capacity.add(0)
-    assert is_released(second)
+    assert is_released(waiting[2])
 
 
 def test_admission_by_another_call_releases_the_waiting_request(harness, capacity):

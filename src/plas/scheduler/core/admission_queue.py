@@ -130,23 +130,24 @@ class AdmissionQueue:
             _, index, queue = heapq.heappop(turns)
             waiting = next(iter(queue.programs.values()))
             pool, tenant = waiting.queue_key
-            settings = self._pools.get_tenant_settings(tenant)
             if pool.cancel_reason is None:  # Otherwise the resend gets the model's error.
-                # That limit counts a program only from its first call on.
-                is_limited = settings.concurrent_programs and reserved_counts[pool, tenant]
-                if is_limited or not self._try_reservation(waiting, now):
+                if not self._try_reservation(waiting, reserved_counts[pool, tenant], now):
                     continue
                 reserved_counts[pool, tenant] += 1
                 self._virtual_time = max(self._virtual_time, queue.virtual_time)
-                queue.virtual_time = self._virtual_time + 1 / settings.weight
+                weight = self._pools.get_tenant_settings(tenant).weight
+                queue.virtual_time = self._virtual_time + 1 / weight
             self._dequeue(waiting)
             if queue.programs:
                 heapq.heappush(turns, (queue.virtual_time, index, queue))
 
-    def _try_reservation(self, waiting: _WaitingProgram, now: float) -> bool:
+    def _try_reservation(self, waiting: _WaitingProgram, reserved_count: int, now: float) -> bool:
+        """`reserved_count` is that of the program's tenant and pool."""
         program, pool = waiting.program, waiting.queue_key[0]
-        if not pool.expects_service(now) or self._admission.admit_program(
-            program, pool, False, now
+        if (
+            not pool.expects_service(now)
+            or pool.tenant_limits.check_new_program(program.tenant, now, reserved_count)
+            or self._admission.admit_program(program, pool, False, now)
         ):
             return False
         waiting.reserved_at = now

@@ -86,8 +86,12 @@ class TenantLimits:
             ):
                 self.add_tokens(record.tenant, excess_tokens, now)
 
-    def check_new_program(self, tenant: str, now: float) -> Rejection | None:
-        if len(self.active_programs.get(tenant, ())) >= self._program_limits.get(tenant, math.inf):
+    def check_new_program(
+        self, tenant: str, now: float, reserved_count: int = 0
+    ) -> Rejection | None:
+        """`reserved_count` programs are accepted, and have no call yet."""
+        program_count = len(self.active_programs.get(tenant, ())) + reserved_count
+        if program_count >= self._program_limits.get(tenant, math.inf):
             return Rejection("tenant_program_limit", RETRY_AFTER_S)
         rate = self._tokens_per_s.get(tenant)
         if rate and (excess_s := self._compute_level(tenant, now) / rate - TOKEN_WINDOW_S) > 0:
