@@ -96,6 +96,18 @@ def test_branching_chain_gives_the_requests_of_whole_prompts(seed):
             assert json.loads(body)["messages"]
 
 
+@pytest.mark.parametrize("separators", [(",", ":"), (", ", ":"), (" , ", ": ")])
+@pytest.mark.parametrize("roles", ["t", "tu", "tuu", "ut", "utu", "tut"])
+@pytest.mark.parametrize("extra_fields", [{}, {"name": "},"}])
+def test_tools_are_removed_from_any_position(separators, roles, extra_fields):
+    tools, user = {"role": "tools", "content": TOOLS, **extra_fields}, {"role": "user"}
+    content = json.dumps([tools if role == "t" else user for role in roles], separators=separators)
+    conversation = assemble_conversation([PromptPart(content.encode(), None)], b"")
+    info = ServerInfo(kind="vllm", model="m")
+    body = json.loads(encode_request(Request(conversation, 1), info, None))
+    assert (body["tools"], body["messages"]) == (TOOLS, [user] * roles.count("u"))
+
+
 def test_follow_up_adapts_only_its_last_two_turns(monkeypatch):
     counts, adapt_messages = [], dialects._adapt_messages
 

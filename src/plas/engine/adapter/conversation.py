@@ -50,6 +50,7 @@ class _ContentPart(msgspec.Struct, gc=False):
     """With this, vLLM takes a part of any `type` for media."""
 
 
+_TOOLS_OPENING = b'[{"role":"%b","content":' % TOOLS_ROLE.encode()
 _outline_decoder = msgspec.json.Decoder(list[_MessageOutline])
 _array_decoder = msgspec.json.Decoder(list[msgspec.Raw])
 _messages_decoder = msgspec.json.Decoder(list[ChatMessage])
@@ -201,25 +202,37 @@ def _copy_messages(prompt: AssembledPrompt, item_count: int) -> None:
 
 def _append_content(prompt: AssembledPrompt, content: bytes) -> None:
     outlines = _outline_decoder.decode(content)
-    has_tools = False
+    tools_count = 0
     for outline in outlines:
         prompt.json_bytes += len(outline.tool_calls) + len(outline.tool_changes)
         prompt.needs_adaptation |= outline.source_api is not None
         if outline.role == TOOLS_ROLE:
-            has_tools = True
+            tools_count += 1
             prompt.tools = outline.content if _array_decoder.decode(outline.content) else None
         elif memoryview(outline.content)[0] == ord("["):
             content_parts = _content_decoder.decode(outline.content)
             prompt.has_media |= any(item.type != "text" for item in content_parts)
             prompt.has_media_uuid |= any(item.uuid is not None for item in content_parts)
-    items = [msgspec.Raw(memoryview(content)[1:-1])] if outlines else []
-    if has_tools:
+    start = _skip_leading_tools(content, outlines[0]) if tools_count == 1 else 1
+    items = [msgspec.Raw(memoryview(content)[start:-1])] if len(outlines) > tools_count else []
+    if tools_count and start == 1:
         messages = zip(_array_decoder.decode(content), outlines, strict=True)
         items = [raw for raw, outline in messages if outline.role != TOOLS_ROLE]
     prompt.shared_messages += items
     prompt.message_count += len(outlines)
     prompt.message_bytes += sum(map(len, items))
     prompt.new_bytes += len(content) + ITEM_OVERHEAD_BYTES * len(items)
+
+
+def _skip_leading_tools(content: bytes, first: _MessageOutline) -> int:
+    """Return the offset of the second message if the first is a gateway's tools message, else 1.
+
+    This saves a second scan of a whole prompt.
+    """
+    end = len(_TOOLS_OPENING) + len(first.content)
+    if content.startswith(_TOOLS_OPENING + first.content) and content.startswith(b"},", end):
+        return end + 2 + content.startswith(b" ", end + 2)
+    return 1
 
 
 def _append_output(prompt: AssembledPrompt, output: Call) -> None:
