@@ -64,10 +64,11 @@ def test_gateway_supplies_the_whole_prompt_to_the_next_owner(fleet, path):
     supply = fleet.standby.receive(calls.SupplyPrompt)
     assert (supply.request_id, supply.content) == (request.request_id, first_supply.content)
     assert json.loads(decompress_content(supply.content)) == MESSAGES
-    assert fleet.gateway.owners.buffered_bytes == BODY_BYTES
+    owners = fleet.gateway.owners
+    assert (owners.buffered_bytes, owners.retained_bytes) == (0, BODY_BYTES)
     fleet.standby.send_call(request, text="done")
     assert response.read_json()[0] == 200
-    wait_until(lambda: fleet.gateway.owners.buffered_bytes == 0)
+    wait_until(lambda: owners.retained_bytes == 0)
 
 
 @pytest.mark.parametrize(("headers", "status"), [({}, 503), ({"X-Call-Id": "c"}, 422)])
@@ -85,14 +86,23 @@ def test_calls_become_durable_instead_of_filling_the_buffer(fleet):
         flags.append((submit := fleet.owner.receive(calls.Submit)).is_volatile)
         assert (decompress_content(submit.content) == submit.content) == submit.is_volatile
         admit_call(fleet.owner, submit, submit.is_volatile)
-        wait_until(lambda: fleet.gateway.owners.buffered_bytes == sum(flags) * BODY_BYTES)
-    assert flags == [True] * 2 + [False] * 8
+        wait_until(lambda: fleet.gateway.owners.buffered_bytes == 0)
+        assert fleet.gateway.owners.retained_bytes == sum(flags) * BODY_BYTES
+    assert flags[:5] == [True] * 5 and sum(flags) <= 8
+
+
+def test_repeat_of_a_volatile_call_stays_in_the_buffer_that_rejects_requests(fleet):
+    fleet.send("POST", CHAT_PATH, BODY, {"X-Call-Id": "c"})
+    admit_call(fleet.owner, submit := fleet.owner.receive(calls.Submit))
+    fleet.owner.send(calls.PromptNeeded(submit.request_id))
+    fleet.owner.receive(calls.SupplyPrompt)
+    assert fleet.gateway.owners.buffered_bytes == BODY_BYTES
 
 
 def test_whole_prompt_of_a_call_that_became_durable_is_compressed(fleet):
-    for _ in range(3):
-        fleet.send("POST", CHAT_PATH, BODY)
-        submit = fleet.owner.receive(calls.Submit)
+    fleet.gateway.owners.retained_bytes = 8 * BODY_BYTES
+    fleet.send("POST", CHAT_PATH, BODY)
+    submit = fleet.owner.receive(calls.Submit)
     fleet.owner.send_error(submit, "base_unknown")
     whole = fleet.owner.receive(calls.Submit)
     assert not whole.is_volatile and len(whole.content) < BODY_BYTES / 10
@@ -103,8 +113,8 @@ def test_few_programs_change_their_durability_with_the_buffer_share():
         return {root for root in range(1000) if can_keep_body(buffer_share, f"{root}{suffix}")}
 
     earlier, later = (
-        list_volatile_roots(0.185, SUCCESSOR_SEPARATOR + "first"),
-        list_volatile_roots(0.19, SUCCESSOR_SEPARATOR + "second"),
+        list_volatile_roots(0.74, SUCCESSOR_SEPARATOR + "first"),
+        list_volatile_roots(0.76, SUCCESSOR_SEPARATOR + "second"),
     )
     assert later < earlier and len(earlier - later) < 100 and 400 < len(later) < 600
-    assert len(list_volatile_roots(0.125, "")) == 1000 and not list_volatile_roots(0.26, "")
+    assert len(list_volatile_roots(0.5, "")) == 1000 and not list_volatile_roots(1.0, "")

@@ -52,6 +52,8 @@ class Owners:
         self._model_usages: defaultdict[str, Usage] = defaultdict(Usage)
         self.pending_count = 0
         self.buffered_bytes = 0
+        self.retained_bytes = 0
+        """The bodies of volatile calls. Once those are admitted, they cause no rejection."""
         self.resend_count = 0
         self.reply_count = 0
         self.on_slot_map_change: Callable[[], None] = lambda: None
@@ -110,6 +112,9 @@ class Owners:
             request.arrived_at = time.monotonic()
         operation.request = request
         operation.buffered_bytes = buffered_bytes
+        is_volatile = type(request) is calls.Submit and request.is_volatile
+        operation.retained_bytes = buffered_bytes if is_volatile else 0
+        self.retained_bytes += operation.retained_bytes
         operation.resubmit = resubmit
         operation.is_admitted = False
         operation.map_version = self.slot_maps.current.version
@@ -354,6 +359,7 @@ class Owners:
             operation.model_usage.request_count -= 1
         operation.timer_slot.discard(operation)
         self._admission_waits.discard(operation)
+        self.retained_bytes -= operation.retained_bytes
         if operation.buffered_bytes:
             self._release_buffer(operation)
 
@@ -434,7 +440,7 @@ class Owners:
             )
             operation.resubmit, operation.is_admitted = None, True
             operation.retry_key = request.retry_key
-            if not reply.is_volatile:
+            if operation.retained_bytes or not reply.is_volatile:
                 self._release_buffer(operation)
         has_choice = len(self.slot_maps.current.model_table.models) > 1
         if has_choice and operation.model_usage is None:

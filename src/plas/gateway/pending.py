@@ -32,6 +32,7 @@ class Operation(ABC):
         "queue",
         "request",
         "resubmit",
+        "retained_bytes",
         "retry_key",
         "tenant_usage",
         "timer_slot",
@@ -43,6 +44,8 @@ class Operation(ABC):
     request: Request | ShardRequest
     buffered_bytes: int
     """The size of what is kept only for a resend."""
+    retained_bytes: int
+    """The size of what is kept for `encode_whole_prompt`."""
     resubmit: Resubmitter | None
     is_admitted: bool
     """Whether `request` is the `GetCall` that has replaced an admitted `Submit`."""

@@ -92,7 +92,8 @@ class GatewaySettings(Settings, frozen=True):
     """Nine tenths of the limit on file descriptors if unset."""
     pending_request_count: PositiveInt = 200_000
     buffered_bytes: PositiveInt = 1024 * 1024 * 1024
-    """Applies to incomplete uploads, and separately to requests that are kept for a resend."""
+    """Applies separately to incomplete uploads, to requests that are kept for a resend, and to
+    those of open calls whose prompts are not stored."""
     unsent_bytes: PositiveInt = 256 * 1024 * 1024
     """Of responses that clients do not read. Beyond it, the longest blocked connections close."""
     response_start_timeout_s: PositiveFloat = 50.0

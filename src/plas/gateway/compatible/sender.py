@@ -163,7 +163,7 @@ class CompletionSender(CallSender):
         gateway, exchange, renderer = self.gateway, self.exchange, self.identity.renderer
         if request.is_volatile:
             owners = gateway.owners
-            buffer_share = owners.buffered_bytes / owners.settings.buffered_bytes
+            buffer_share = owners.retained_bytes / owners.settings.buffered_bytes
             if not can_keep_body(buffer_share, request.program_id):
                 request.is_volatile = False
                 request.content = gateway.prompts.compress_content(request.content)
