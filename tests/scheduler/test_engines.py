@@ -144,13 +144,22 @@ def test_previews_are_relayed_without_a_commit_and_count_in_a_cancellation(harne
     previews = Previews(
         [(attempt_id, REASONING_CHANNEL, 2, "hm", 7), (attempt_id + 1, 0, 1, "", 9)]
     )
-    frame = ReportFrame(0, "host", host.generation, host.sent_count, 0.0, [previews])
-    host.sent_count += 1
-    harness.shard.handle_frame(frame, harness.now)
+    harness.shard.handle_frame(host.build_frame(previews), harness.now)
     deltas = calls.TextDeltas(0, [(admitted.request_id, REASONING_CHANNEL, 2, "hm")])
     messages = harness.shard.take_ready(harness.now, max_in_flight=0).messages
     assert messages == [(GATEWAY_PEER, deltas)]
     assert harness.send(calls.CancelCall, "c0")[-1].call.output_tokens == 7
+
+
+@pytest.mark.parametrize("outcome", ["errored", "interrupted", "lost"])
+def test_sampled_stream_waits_for_a_retry_only_if_its_server_still_works(build_harness, outcome):
+    harness = build_harness(spec_fields={"is_server": True})
+    replies = harness.submit("c0", wait=Wait.STREAM)
+    [dispatch] = harness.host.take_commands(Dispatch)
+    deltas = [OutputDelta(REASONING_CHANNEL, 0, "hm")]
+    harness.host.report(Progress(0, dispatch.attempt_id, 10, 100, 1, 0, "", deltas=deltas))
+    harness.host.report(build_finished(dispatch, outcome))
+    assert type(replies[-1]) is (calls.TextDelta if outcome == "errored" else calls.Error)
 
 
 def test_reasoning_is_streamed_without_a_commit_and_stored_with_the_result(harness):

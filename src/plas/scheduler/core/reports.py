@@ -174,7 +174,8 @@ class ReportHandler:
             pool.counters.attempts_lost += 1
         if report.outcome in LOSS_OUTCOMES:
             pool.runnable_calls.record_loss(attempt, now)
-        if report.outcome not in ("completed", "failed"):
+        # A server that works can repeat the output at once, as it does if its default is greedy.
+        if report.outcome not in ("completed", "failed", "errored"):
             self._fail_sampled_streams(attempt, now)
         self._lifecycle.end_attempt(attempt, charge_us, report, now)
         if engine is not None and engine.is_draining:
