@@ -8,6 +8,7 @@ from unittest.mock import patch
 from plas.runtime.files import write_atomically
 from plas.store.sqlite import database
 from tests.fault_simulation.fleet.event_loop import Process
+from tests.fault_simulation.fleet.raw_socket import RawSocket
 
 UNIX_ORIGIN_S = 1_800_000_000
 COMMAND_TIMEOUT_S = 600.0
@@ -58,6 +59,7 @@ def patch_environment(simulation):
 
     replacements = {
         "plas.scheduler.server.position_file.write_atomically": write_unless_killed,
+        "plas.engine.adapter.connection.open_socket": lambda _: RawSocket(simulation),
         "time.monotonic": lambda: simulation.now,
         "time.time": read_unix_time,
         "time.thread_time": lambda: 0.0,

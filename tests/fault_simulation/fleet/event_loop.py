@@ -165,6 +165,18 @@ class Process(asyncio.AbstractEventLoop):
     async def create_connection(self, create_protocol, _host, port, **_options):
         return await self.simulation.sockets.connect(self, port, create_protocol)
 
+    def add_reader(self, raw_socket, callback):
+        raw_socket.set_callback("read", callback)
+
+    def add_writer(self, raw_socket, callback):
+        raw_socket.set_callback("write", callback)
+
+    def remove_reader(self, raw_socket):
+        raw_socket.set_callback("read", None)
+
+    def remove_writer(self, raw_socket):
+        raw_socket.set_callback("write", None)
+
     def add_signal_handler(self, number, callback, *arguments):
         self.signal_handlers[number] = (callback, *arguments)
 

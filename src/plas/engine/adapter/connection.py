@@ -62,8 +62,7 @@ class Connection:
     def __init__(self, family: int, address: Any, tls: TlsChannel | None) -> None:
         """Raises `OSError`."""
         self._loop = asyncio.get_running_loop()
-        self._socket = socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
-        self._descriptor = self._socket.fileno()
+        self._socket = open_socket(family)
         for option in SOCKET_OPTIONS:
             self._socket.setsockopt(*option)
         if (code := self._socket.connect_ex(address)) not in (0, errno.EINPROGRESS):
@@ -113,7 +112,7 @@ class Connection:
     def receive(self) -> bool:
         """Read once. If this returns true, the caller must clear `pieces`, or `deliver` them."""
         try:
-            data = os.read(self._descriptor, READ_BYTES)
+            data = self._socket.recv(READ_BYTES)
             is_last = not data
             if (tls := self.tls) is not None and data:
                 if self._request:
@@ -164,11 +163,10 @@ class Connection:
         self.is_closed, self._response, self._handle_body = True, None, None
         self._cancel_connect_timer()
         if self._is_reading:
-            self._loop.remove_reader(self._descriptor)
+            self._loop.remove_reader(self._socket.fileno())
         if self._is_writing:
-            self._loop.remove_writer(self._descriptor)
+            self._loop.remove_writer(self._socket.fileno())
         self._socket.close()
-        self._descriptor = -1
         del self._parser, self._feed_parser  # They refer to this object.
 
     def on_header(self, name: bytes, value: bytes) -> None:
@@ -219,13 +217,13 @@ class Connection:
             self._cancel_connect_timer()
         if sent_bytes and not self._is_reading:
             self._is_reading = True
-            self._loop.add_reader(self._descriptor, self.read)
+            self._loop.add_reader(self._socket.fileno(), self.read)
         is_blocked = sent_bytes < sum(map(len, buffers))
         self._unsent = _skip_bytes(buffers, sent_bytes) if is_blocked else ()
         if is_blocked and not self._is_writing:
-            self._loop.add_writer(self._descriptor, self._send_unsent)
+            self._loop.add_writer(self._socket.fileno(), self._send_unsent)
         elif self._is_writing and not is_blocked:
-            self._loop.remove_writer(self._descriptor)
+            self._loop.remove_writer(self._socket.fileno())
         self._is_writing = is_blocked
 
     def _cancel_connect_timer(self) -> None:
@@ -254,6 +252,10 @@ class Connection:
             response.set_result(ResponseHead(self.status, self._retry_after))
         else:
             response.set_exception(error)
+
+
+def open_socket(family: int) -> socket.socket:
+    return socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
 
 
 def _skip_bytes(buffers: Sequence[Buffer], byte_count: int) -> list[Buffer]:
