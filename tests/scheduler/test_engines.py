@@ -18,7 +18,7 @@ from plas.protocol.engines import (
 )
 from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.priority import PREEMPTED_CAUSE
-from tests.scheduler.shard_harness import GATEWAY_PEER
+from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 
 
 def test_engine_of_another_model_gets_no_call(build_harness):
