@@ -38,6 +38,13 @@ A stream waits until its response would have to start anyway. An unstreamed resp
 wait takes half of the client's timeout and leaves the rest to the call. Waiting requests hold connections and bodies, so they
 get a quarter of each of the gateway's limits. Otherwise one job's queue would cause 503 for interactive programs.
 
+## Idle batch programs
+
+Stock clients never finish a program. In a live run with 3,000 workers on 8 engines, one-call programs filled the 3,200 live
+programs within 30 s. Eviction in plain LRU order would then unload every interactive program that pauses for longer, and
+release its cached context. Evicting batch programs strictly first would unload each rollout at every tool call once ended
+interactive programs fill the memory. So batch programs go first only while they are the majority of the idle ones.
+
 ## What responses report
 
 The tier is reported if the program is in the batch class or the request names a tier, as OpenAI documents it. Responses to all

@@ -16,6 +16,7 @@ def test_stale_read_is_not_repeated_after_its_only_peer_has_disconnected():
         programs=Mock(live={}, find=lambda _: None),
         call_index=Mock(),
         waiters=Mock(remove_peer=lambda *_: []),
+        admission_queue=Mock(),
         abandoned=Mock(),
         guard=None,
         serve_request=serve_request,

@@ -7,7 +7,7 @@ from plas.protocol import calls
 from plas.protocol.engines import Dispatch, Sampling
 from plas.protocol.moves import Redirect
 from plas.protocol.segments import pack_segment
-from plas.protocol.settings import TenantSettings
+from plas.protocol.settings import Limits, TenantSettings
 from plas.protocol.usage import sum_usage
 from plas.scheduler.core.admission_queue import MAX_RESERVATION_COUNT, RESERVATION_TIMEOUT_S
 from tests.scheduler.shard_harness import GATEWAY_PEER
@@ -73,6 +73,18 @@ def test_first_call_fixes_the_class(harness, tenant_class, is_requested):
     usage = sum_usage(harness.get_usage_records())["t"]
     assert (usage.call_count, usage.service_us) == (3, 3000)
     assert (usage.batch_call_count, usage.batch_service_us) == (3 * is_batch, 3000 * is_batch)
+
+
+def test_flood_of_batch_programs_evicts_only_the_excess_of_interactive_ones(build_harness):
+    harness = build_harness(Limits(live_programs_per_engine=8))
+    BatchCapacity(harness).add(100)
+    for index in range(40):
+        harness.program_id = f"p{index}"
+        harness.submit("c", is_batch=index >= 6)
+        harness.host.complete_next()
+        harness.advance(0.25, harness.host)
+    live_ids = [program.program_id for program in harness.shard.programs.live.values()]
+    assert live_ids == [f"p{index}" for index in (2, 3, 4, 5, 36, 37, 38, 39)]
 
 
 def test_waiting_programs_are_admitted_in_order_of_arrival(harness, capacity):

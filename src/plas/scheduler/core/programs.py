@@ -126,6 +126,7 @@ class Programs:
         """The least recently active program is first."""
         self.idle: OrderedDict[str, Program] = OrderedDict()
         """The live programs without an open call or attempt, in the order of `live`."""
+        self._idle_batch: OrderedDict[str, Program] = OrderedDict()
         self.idle_bytes = 0
         """The size of the histories of `idle`."""
         self.dormant = DormantCache()
@@ -183,6 +184,8 @@ class Programs:
             self.idle[key].active_uptime_s = times_s[key]
             self.idle[key].last_active_at = now - (uptime_s - times_s[key]) * time_scale
             self.idle.move_to_end(key, last=False)
+            if key in self._idle_batch:
+                self._idle_batch.move_to_end(key, last=False)
             self.live.move_to_end(key, last=False)
 
     def retire_if_done(self, program: Program, now: float) -> None:
@@ -192,6 +195,8 @@ class Programs:
         if program.is_live and program.key not in self.idle:
             self.idle[program.key] = program
             self.idle_bytes += program.history_bytes
+            if program.is_batch:
+                self._idle_batch[program.key] = program
         if program.expects_calls():
             return
         self._waiters.end_program(program)
@@ -209,27 +214,33 @@ class Programs:
                 self.retire_if_done(program, now)
 
     def evict_idle(self, max_live_count: float, now: float) -> None:
-        """Evict idle programs, least recently used first, after their timeout or above capacity."""
-        skipped_keys = []
+        """Evict idle programs, least recently used first, after their timeout or above capacity.
+
+        Batch programs go first while they are the majority, so that a flood of one-call programs
+        does not cost pausing interactive ones their cached contexts.
+        """
+        skipped = []
         for _ in range(len(self.idle)):
-            program = next(iter(self.idle.values()))
-            is_due = (
-                now - program.last_active_at >= self._idle_timeout_s
-                or (
+            source = self.idle
+            if now - next(iter(source.values())).last_active_at < self._idle_timeout_s:
+                is_full = (
                     len(self.live) > max_live_count
                     and len(self.idle) > MIN_IDLE_SHARE * max_live_count
                 )
-                or self.idle_bytes > max_live_count * MEAN_IDLE_HISTORY_BYTES
-            )
-            if is_due and program.abandonments:  # Only a live program logs a claim.
-                skipped_keys.append(program.key)
-                self.idle.move_to_end(program.key)
-                continue
-            if not (is_due and self._prepare_eviction(program)):
+                if not (is_full or self.idle_bytes > max_live_count * MEAN_IDLE_HISTORY_BYTES):
+                    break
+                if 2 * len(self._idle_batch) > len(self.idle):
+                    source = self._idle_batch
+            program = next(iter(source.values()))
+            if program.abandonments:  # Only a live program logs a claim.
+                skipped.append((source, program.key))
+                source.move_to_end(program.key)
+            elif self._prepare_eviction(program):
+                self._make_dormant(program, now)
+            else:
                 break
-            self._make_dormant(program, now)
-        for key in reversed(skipped_keys):
-            self.idle.move_to_end(key, last=False)
+        for source, key in reversed(skipped):
+            source.move_to_end(key, last=False)
 
     def prepare_export(self, program: Program) -> bool:
         """Return whether the next commit can make `program` dormant with all text that it needs."""
@@ -252,6 +263,7 @@ class Programs:
     def _remove_idle(self, program: Program) -> None:
         if self.idle.pop(program.key, None) is not None:
             self.idle_bytes -= program.history_bytes
+            self._idle_batch.pop(program.key, None)
 
     def _make_dormant(self, program: Program, now: float) -> None:
         if program.is_live:
