@@ -26,7 +26,9 @@ def url(tmp_path_factory):
 
 
 def test_follow_ups_hit_the_cache_of_their_rank(url, start_cluster):
-    check_follow_ups_hit_the_cache(start_cluster(f"--server-url={url}"), output_tokens=20)
+    check_follow_ups_hit_the_cache(
+        start_cluster(f"--server-url={url}", "--ledger"), output_tokens=20
+    )
 
 
 def test_limits_and_load_of_a_rank_cover_only_that_rank(url):

@@ -26,7 +26,9 @@ def url(tmp_path_factory):
 
 
 def test_follow_ups_hit_the_cache_of_their_rank(url, start_cluster):
-    check_follow_ups_hit_the_cache(start_cluster(f"--server-url={url}"), output_tokens=100)
+    check_follow_ups_hit_the_cache(
+        start_cluster(f"--server-url={url}", "--ledger"), output_tokens=100
+    )
 
 
 def test_metrics_and_events_of_a_rank_cover_only_its_requests(url):
