@@ -192,7 +192,7 @@ class ServerClient:
         body: bytes = b"",
         timeout_s: float | None = None,
         *,
-        keeps_alive: bool = True,
+        is_probe: bool = False,
     ) -> bytes:
         """POST the JSON `body`, or GET if it is empty."""
         timeout_s = timeout_s or FETCH_TIMEOUT_S
@@ -200,7 +200,7 @@ class ServerClient:
         try:
             async with asyncio.timeout(timeout_s):
                 head = await self.pool.send_request(
-                    path, buffer.append, [body], is_idempotent=keeps_alive
+                    path, buffer.append, [body], kind="probe" if is_probe else "query"
                 )
         except TimeoutError as error:
             raise ServerError(f"{path} did not answer within {timeout_s:g} s") from error
@@ -227,7 +227,7 @@ class ServerClient:
                 parser.parse,
                 [body] if isinstance(body, bytes) else body,
                 headers,
-                is_idempotent=False,
+                kind="completion",
                 on_connection=lambda connection: on_send(OpenResponse(connection, parser.data)),
             )
             if head.status != 200:

@@ -68,7 +68,7 @@ class Connection:
         if (code := self._socket.connect_ex(address)) not in (0, errno.EINPROGRESS):
             self._socket.close()
             raise OSError(code, os.strerror(code))
-        self.tls = tls
+        self._tls = tls
         self.pieces: list[bytes] = []
         self.on_body = self.pieces.append  # The parser calls this without a Python frame.
         self._parser = httptools.HttpResponseParser(self)
@@ -89,12 +89,14 @@ class Connection:
         """The future raises `OSError`, or the exception of `handle_body`."""
         self.status, self._retry_after, self._is_chunked, self._is_complete = 0, b"", False, False
         self._handle_body = handle_body
+        if self._is_established:
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
         self._response = response = self._loop.create_future()
-        if self.tls is None:
+        if self._tls is None:
             self._send(request)
         else:
             self._request = request
-            self._send_encrypted(self.tls, b"")
+            self._send_encrypted(self._tls, b"")
         if not (self._is_established or self.is_closed):
             self._connect_timer = self._loop.call_at(connect_deadline, self._fail, TimeoutError())
         return response
@@ -114,7 +116,7 @@ class Connection:
         try:
             data = self._socket.recv(READ_BYTES)
             is_last = not data
-            if (tls := self.tls) is not None and data:
+            if (tls := self._tls) is not None and data:
                 if self._request:
                     self._send_encrypted(tls, data)
                     return False
@@ -154,7 +156,8 @@ class Connection:
                 is_done, failure = True, error
             if is_done:
                 self._end_response(failure)
-                self.close()
+                if not self._is_complete:
+                    self.close()
         pieces.clear()
 
     def close(self) -> None:
@@ -187,7 +190,7 @@ class Connection:
         """Continue the handshake, and send the request once that is complete."""
         try:
             if is_ready := tls.continue_handshake(received):
-                tls.tls.write(b"".join(self._request))
+                tls.encrypt(b"".join(self._request))
         except ssl.SSLError as error:
             self._fail(error)
             return

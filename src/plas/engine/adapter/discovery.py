@@ -113,7 +113,7 @@ async def fetch_models(client: ServerClient) -> list[Model]:
     """Raises `ServerError`."""
     try:
         # An open connection can stay with the old server after its address has been switched.
-        body = await client.fetch("/v1/models", keeps_alive=False)
+        body = await client.fetch("/v1/models", is_probe=True)
         models = msgspec.json.decode(body, type=_ModelList).data
     except (msgspec.DecodeError, UnicodeError) as error:
         raise ServerError(f"/v1/models is not a list of models: {error}") from error

@@ -104,6 +104,7 @@ class EngineDriver:
                 enrolled_at = loop.time()
                 fault = await enrolment.serve()
                 self._enrolment = None
+                self._client.pool.close()  # They can lead to a server that has been replaced.
                 if self._is_draining:
                     return
                 logger.warning("server %s has left the fleet: %s", self._url, fault)

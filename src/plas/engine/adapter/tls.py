@@ -15,12 +15,10 @@ def load_context() -> ssl.SSLContext:
 class TlsChannel:
     """Its methods raise `ssl.SSLError`. `take_output` returns what they have left to send."""
 
-    def __init__(self, hostname: str, session: ssl.SSLSession | None) -> None:
-        """A server that resumes `session` neither sends nor signs with its certificate."""
+    def __init__(self, hostname: str) -> None:
         self._input, output = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self.tls = load_context().wrap_bio(
-            self._input, output, server_hostname=hostname, session=session
-        )
+        self._tls = load_context().wrap_bio(self._input, output, server_hostname=hostname)
+        self.encrypt = self._tls.write
         self.take_output = output.read
         self.is_closed = False
         """The server has ended its output."""
@@ -29,13 +27,13 @@ class TlsChannel:
         """Return whether the handshake is complete."""
         self._input.write(data)
         try:
-            self.tls.do_handshake()
+            self._tls.do_handshake()
         except ssl.SSLWantReadError:
             return False
         return True
 
     def decrypt(self, data: bytes) -> bytes:
-        records, source, read_record = [], self._input, self.tls.read
+        records, source, read_record = [], self._input, self._tls.read
         source.write(data)
         try:
             while source.pending and not self.is_closed:
