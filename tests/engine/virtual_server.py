@@ -103,7 +103,8 @@ class VirtualServer(Simulation):
         return json.dumps({"data": [{"id": name} for name in self.model_names]}).encode()
 
     async def stream_completion(self, body, on_chunk, *_arguments):
-        if (body := json.loads(body)).get("max_tokens") != CANARY_TOKENS:
+        body = json.loads(body if isinstance(body, bytes) else b"".join(body))
+        if body.get("max_tokens") != CANARY_TOKENS:
             self.request_times.append(self.now)
             self.responses.append(response := asyncio.Future())
             on_chunk(await response)

@@ -32,7 +32,7 @@ from plas.engine.adapter.gauges import fetch_load
 from plas.engine.adapter.health import CircuitBreaker
 from plas.engine.adapter.kv_events import KvEvent
 from plas.engine.adapter.load_tracker import POLL_INTERVAL_S, LoadTracker
-from plas.engine.adapter.requests import Request, encode_request, find_repeated_prefill
+from plas.engine.adapter.requests import Request, encode_request_pieces, find_repeated_prefill
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.slots import QUEUED_DELAY_S, REJECTED_DELAY_S
 from plas.engine.adapter.stream_poller import StreamPoller
@@ -345,7 +345,7 @@ class Enrolment:
 
         salt = self._get_tenant_salt(dispatch)
         headers = {"X-Request-Id": sampling.request_id, "traceparent": sampling.traceparent}
-        body = encode_request(request, self._info, salt)
+        body = encode_request_pieces(request, self._info, salt)
         try:
             await self._client.stream_completion(
                 body, deliver_chunk, headers, sampling.is_text_completion, responses.append

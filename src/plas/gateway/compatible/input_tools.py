@@ -19,6 +19,12 @@ _items_decoder = msgspec.json.Decoder(list[msgspec.Raw])
 def find_input_tools(items: Sequence[EncodedMessage]) -> list[ResponsesTool]:
     """Only items that contain the name of such a type are decoded. A view can span several."""
     tools: list[ResponsesTool] = []
+    if (
+        items
+        and isinstance(view := items[0], memoryview)
+        and not _contains_item_type(bytes(view.obj))
+    ):
+        return tools  # The whole body has none.
     for index, item in enumerate(items):
         if isinstance(item, memoryview):
             if _contains_item_type(item):
