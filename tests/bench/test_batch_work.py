@@ -98,6 +98,15 @@ def test_plan_sizes_the_fleet_for_interactive_programs(tmp_path, capsys):
     assert "Batch mean completion" in capsys.readouterr().out
 
 
+@pytest.mark.parametrize("service_class", ["interactive", "batch"])
+def test_only_an_interactive_backlog_scales_the_fleet_up(tmp_path, service_class):
+    programs = [build_program(index, service_class, output_tokens=2000) for index in range(400)]
+    write_workload(path := tmp_path / "workload.jsonl", programs)
+    settings = SimulationSettings(engine_count=1, engine_start_s=1.0)
+    timeline = ShardSimulation(path, settings, 0).run().timeline
+    assert (max(sample.engine_count for sample in timeline) > 1) == (service_class != "batch")
+
+
 @pytest.mark.parametrize(
     ("is_batch", "admission_s", "expected"),
     [(False, 270, ["P5"]), (True, 270, []), (True, 290 + BOUND_S, ["P5"])],
