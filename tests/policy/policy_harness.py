@@ -58,12 +58,13 @@ class Fleet:
         prefix_tokens=0,
         service_us=0,
         is_long_stream=False,
+        context=b"",
     ):
         if program_id not in self.programs:
             self.add_program(program_id, age_s=service_us / 1e6, attained_service_us=service_us)
         else:
             self.add_service(self.programs[program_id], service_us)
-        context = parent.prompt if parent else pack_segment(1, prefix_tokens)
+        context = parent.prompt if parent else context or pack_segment(1, prefix_tokens)
         prompt = context + pack_segment(next(self._hashes), new_tokens)
         call_id, parent_id = f"c{next(self._hashes)}", parent and parent.record.call_id
         record = CallRecord(call_id, 1, 0, 0, parent_id, True, (), b"", Sampling(10), self.now)

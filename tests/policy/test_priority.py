@@ -14,11 +14,11 @@ from tests.policy.policy_harness import LONG_PROGRAM_US, Fleet, PlasFleet, build
 
 
 def measure_scale_us(services_us):
-    scale = ServiceScale(0.4)
+    scale = ServiceScale()
     for service_us in services_us:
         scale.add_service(0, service_us // 2, service_us // 2)
         scale.add_service(service_us // 2, service_us, service_us - service_us // 2)
-    scale.update(1.0)
+    scale.update(0.4, 1.0)
     return scale.scale_us
 
 

@@ -8,13 +8,26 @@ import msgspec
 from plas.policy.engines import EngineLoad, EnginePool
 from plas.policy.tenants import Tenant
 from plas.policy.views import OpenCall, PoolMember, Program
+from plas.protocol.engines import Finished
 from plas.protocol.priority import PriorityClass
 from plas.protocol.segments import SEGMENT_BYTES
 
-MAX_BRANCH_COUNT = 16
-"""The engines of this many recent branches of a program are remembered."""
+MAX_BRANCH_COUNT = 128
+"""This many recent branches of a program are remembered."""
 MAX_RETURN_SHARE = 0.2
 """Abandoned contexts are released only while programs return to fewer than this share of them."""
+
+
+class Branch(msgspec.Struct, gc=False):
+    """A chain of calls that each extend the previous one, as of the end of its latest call."""
+
+    load: EngineLoad
+    prompt_size: int
+    """The bytes of the latest call's `OpenCall.prompt`."""
+    started_at: float
+    ended_at: float
+    delay_s: float
+    """How much longer its calls took than they would have alone."""
 
 
 class ProgramState(msgspec.Struct, gc=False, eq=False):
@@ -30,8 +43,8 @@ class ProgramState(msgspec.Struct, gc=False, eq=False):
     loads: list[EngineLoad] = []
     """The engines that hold one of its contexts, as far as they have reported."""
     last_load: EngineLoad | None = None
-    branch_loads: dict[str, EngineLoad] = {}
-    """The engine of the last call of each recent branch, by call ID."""
+    branches: dict[str, Branch] = {}
+    """The recent branches, by the ID of their latest call."""
     call_count: int = 0
     """Its queued and bound calls."""
     bound_count: int = 0
@@ -43,6 +56,16 @@ class ProgramState(msgspec.Struct, gc=False, eq=False):
     """The latest call whose context the program has abandoned."""
     prefix: bytes = b""
     """Its first prompt without the last message, which later programs can share."""
+
+    def find_branch(self, call: OpenCall) -> Branch | None:
+        """Return the branch that `call` extends."""
+        return self.branches.get(call.record.parent or "")
+
+    def get_branch_times(self, call: OpenCall) -> tuple[float, float] | None:
+        """Return the start and the delay of the branch of `call`, if they are known."""
+        if not call.parent_tokens:
+            return call.runnable_at, 0.0
+        return (branch.started_at, branch.delay_s) if (branch := self.find_branch(call)) else None
 
 
 class Binding(msgspec.Struct, gc=False):
@@ -64,6 +87,23 @@ def get_program_state(member: PoolMember) -> ProgramState:
 def get_binding(call: OpenCall) -> Binding:
     assert isinstance(call.policy_state, Binding)
     return call.policy_state
+
+
+def _extend_branch(
+    state: ProgramState, call: OpenCall, load: EngineLoad, report: Finished | None, now: float
+) -> None:
+    branches, delay_s = state.branches, now - call.runnable_at
+    if report is not None:
+        overhead_s = load.spec.cost_model.step_overhead_s * report.decode_tokens
+        delay_s = max(delay_s - report.service_us / 1e6 - overhead_s, 0.0)
+    started_at = call.runnable_at
+    if (parent := branches.pop(call.record.parent or "", None)) is not None:
+        started_at, delay_s = parent.started_at, parent.delay_s + delay_s
+    elif call.parent_tokens:  # A sibling has extended the parent, or the branch was forgotten.
+        started_at, delay_s = call.program.admitted_at, call.program.delay_s
+    branches[call.record.call_id] = Branch(load, len(call.prompt), started_at, now, delay_s)
+    if len(branches) > MAX_BRANCH_COUNT:
+        del branches[next(iter(branches))]
 
 
 class _ReturnRate:
@@ -116,7 +156,7 @@ class ContextTracker:
             return self._pool.by_name.get(call.member.last_engine)
         if not call.parent_tokens:
             return None
-        load = state.branch_loads.get(call.record.parent or "", state.last_load)
+        load = branch.load if (branch := state.find_branch(call)) else state.last_load
         if load.is_usable and load in state.loads:
             return load
         # A sibling that is running has restored the parent's context.
@@ -129,7 +169,7 @@ class ContextTracker:
         That is right after a compaction or a fan-out, and wrong for the caller of a subagent, so it
         stops while programs often return to such contexts.
         """
-        state.abandoned_call_id = next(reversed(state.branch_loads))
+        state.abandoned_call_id = next(reversed(state.branches))
         return self._branch_returns.abandon_contexts(state)
 
     def decay_counts(self, decay: float) -> None:
@@ -165,7 +205,7 @@ class ContextTracker:
         load.add_tokens(tokens, priority_class)
         call.policy_state = Binding(load, tokens, priority_class, deadline_weight, prefill_us)
 
-    def release_call(self, call: OpenCall, shared_tokens: int, now: float) -> EngineLoad:
+    def release_call(self, call: OpenCall, report: Finished | None, now: float) -> EngineLoad:
         """Unbind `call`. The context of a program's last call stays active for `idle_grace_s`."""
         state = get_program_state(call.member)
         binding = get_binding(call)
@@ -176,19 +216,17 @@ class ContextTracker:
         load = binding.load
         load.add_calls(-1, binding.priority_class)
         load.deadline_weight -= binding.deadline_weight
-        branch_loads = state.branch_loads
-        branch_loads.pop(call.record.parent or "", None)
-        branch_loads[call.record.call_id] = load
-        if len(branch_loads) > MAX_BRANCH_COUNT:
-            del branch_loads[next(iter(branch_loads))]
+        _extend_branch(state, call, load, report, now)
         if state.bound_count:
             load.add_tokens(-binding.tokens, binding.priority_class)
         else:
             if state in self._idle:
                 self.deactivate(state)
-            shared_tokens = shared_tokens and min(shared_tokens, binding.tokens)
-            binding.tokens -= shared_tokens
-            load.add_tokens(-shared_tokens, binding.priority_class)
+            if report is not None and not call.parent_tokens:
+                # What it has found in the cache belongs to other programs too.
+                shared_tokens = min(max(report.cached_tokens, report.shared_tokens), binding.tokens)
+                binding.tokens -= shared_tokens
+                load.add_tokens(-shared_tokens, binding.priority_class)
             binding.expires_at = now + self.idle_grace_s
             self._idle[state] = binding
         return load

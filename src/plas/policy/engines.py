@@ -48,6 +48,8 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
     handle: EngineHandle
     spec: EngineSpec
     is_usable: bool = False
+    is_reserved: bool = False
+    """It takes only calls without slack and with a short prefill, and promoted calls."""
     slot_count: int = 1
     overhead_s: float = 0.0
     sequence_s: float = 0.0
@@ -117,6 +119,11 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
         if (reserved_s := self.promotions_end_at - now) > 0:
             self.promotions_end_at = now + reserved_s * self.fraction / share.fraction
         self.fraction = share.fraction
+
+    def compute_total_step_s(self) -> float:
+        """Return `step_s` with the excess and batch calls."""
+        spare_s = self.spare_call_count * self.sequence_s + self.spare_tokens * self.context_token_s
+        return self.step_s + spare_s
 
     def count_own_calls(self) -> int:
         return self.call_count - self.other_call_count

@@ -16,6 +16,10 @@ from plas.protocol.priority import PriorityClass
 
 MEASURE_INTERVAL_S = 4.0
 SCALE_INTERVAL_S = 10.0
+DEFERRABLE_AGE_S = 120.0
+"""A program that would have run this long alone has the slack to wait through a peak."""
+MAX_FOREGROUND_SHARE = 0.9
+"""A store raises the service scale no further, so that some work can always be deferred."""
 
 
 class SavedState(msgspec.Struct):
@@ -30,6 +34,8 @@ class SavedState(msgspec.Struct):
     peak_foreground_rate: float = 0.0
     demand: DemandAverages = msgspec.field(default_factory=DemandAverages)
     minority_scale: SavedScale | None = None
+    young_us: float = 0.0
+    deferrable_us: float = 0.0
 
 
 class LoadMonitor:
@@ -38,20 +44,20 @@ class LoadMonitor:
         self.batch_tenants = Tenants()
         """Batch programs count only here, so they affect no other measurement."""
         self.shares = TenantShares(self.tenants)
-        self.scale = ServiceScale(parameters.foreground_share)
-        self._minority_scale = ServiceScale(parameters.foreground_share)
+        self.scale = ServiceScale()
+        self._minority_scale = ServiceScale()
         """It omits the programs of a majority, which would make all others look long."""
         self.admission = Admission(parameters.max_queue_load, drain_time_s, self.tenants)
         self.demand = DemandEstimator()
         self.next_measure_at = self._next_scale_at = -math.inf
         self._measured_at: float | None = None
         self._relaxation = 0.0
-        self.set_parameters(parameters)
+        self._young_us = self._deferrable_us = 0.0
+        """The recent service within the scale, and the part of it beyond `DEFERRABLE_AGE_S`."""
+        self.set_parameters(parameters, has_store=False)
 
-    def set_parameters(self, parameters: PlasParameters) -> None:
-        self._parameters = parameters
-        for scale in (self.scale, self._minority_scale):
-            scale.foreground_share = parameters.foreground_share
+    def set_parameters(self, parameters: PlasParameters, has_store: bool) -> None:
+        self._parameters, self._has_store = parameters, has_store
         self.admission.max_queue_load = parameters.max_queue_load
         self.slowdown_target = parameters.compute_slowdown_target(self._relaxation)
 
@@ -65,7 +71,7 @@ class LoadMonitor:
         return state.counted_total_us <= weight * self.get_scale_us(state)
 
     def count_service(
-        self, call: OpenCall, state: ProgramState, priority_class: PriorityClass
+        self, call: OpenCall, state: ProgramState, priority_class: PriorityClass, now: float
     ) -> None:
         """Load counts this model's service. The scale, like priority, counts that of all models."""
         service_us, total_us = call.member.service_us, call.program.attained_service_us
@@ -77,6 +83,9 @@ class LoadMonitor:
                 self._minority_scale.add_service(state.counted_total_us, total_us, new_us)
             if self.is_young(state):
                 self.shares.add_young_service(tenant, new_us - tenant.call_us)
+                self._young_us += new_us
+                if now - call.program.admitted_at - call.program.delay_s > DEFERRABLE_AGE_S:
+                    self._deferrable_us += new_us
         tenant.add_service(new_us, priority_class)
         state.counted_service_us, state.counted_total_us = service_us, total_us
 
@@ -99,8 +108,15 @@ class LoadMonitor:
             return 1.0
         self._next_scale_at = now + SCALE_INTERVAL_S
         decay = math.exp(-SCALE_INTERVAL_S / HISTORY_S)
-        self.scale.update(decay)
-        self._minority_scale.update(decay)
+        self._young_us *= decay
+        self._deferrable_us *= decay
+        share = self._parameters.foreground_share
+        if self._has_store and share < MAX_FOREGROUND_SHARE and self._young_us:
+            # A deferral costs only a load, so only the service without slack has to fit in a peak.
+            urgent_ratio = 1 - self._deferrable_us / self._young_us
+            share /= max(urgent_ratio, share / MAX_FOREGROUND_SHARE)
+        self.scale.update(share, decay)
+        self._minority_scale.update(share, decay)
         return decay
 
     def save_state(self) -> bytes:
@@ -111,6 +127,8 @@ class LoadMonitor:
             peak_foreground_rate=self.admission.peak_foreground_rate,
             demand=self.demand.averages,
             minority_scale=self._minority_scale.save_state(),
+            young_us=self._young_us,
+            deferrable_us=self._deferrable_us,
         )
         return msgspec.msgpack.encode(state)
 
@@ -124,6 +142,7 @@ class LoadMonitor:
         self._relaxation = saved.relaxation
         self.admission.peak_foreground_rate = saved.peak_foreground_rate
         self.demand.averages = saved.demand
-        self.set_parameters(self._parameters)
+        self._young_us, self._deferrable_us = saved.young_us, saved.deferrable_us
+        self.set_parameters(self._parameters, self._has_store)
         # A measurement before all engines have attached would mistake the load for an overload.
         self._measured_at, self.next_measure_at = now, now + MEASURE_INTERVAL_S

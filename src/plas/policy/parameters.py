@@ -42,6 +42,13 @@ TIERED_DEFAULTS: dict[str, float | str] = {
 }
 """The defaults if all engines have a host tier, with which a deferred call needs no recompute."""
 
+STORE_DEFAULTS: dict[str, float | str] = TIERED_DEFAULTS | {
+    "slowdown_target": 2.2,
+    "restore_watermark": 0.8,
+    "pause_watermark": 0.99,
+}
+"""The defaults while the servers load each other's contexts from a shared store."""
+
 REMOVED_PARAMETERS = {
     "young_call_count": "delete it, and set foreground_share to protect more or fewer programs",
     "young_service_ratio": "delete it, and set foreground_share to protect more or fewer programs",

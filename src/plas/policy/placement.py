@@ -1,15 +1,17 @@
 """Where a runnable call goes, and whether it must wait in the shard's queue instead."""
 
 import math
+from typing import ClassVar, NamedTuple
 
-from plas.policy.batching import RESERVED_CACHE_SHARE, SLACK_HORIZON_STEPS
-from plas.policy.contexts import get_program_state
+from plas.policy.batching import RESERVED_CACHE_SHARE, SHORT_PREFILL_TOKENS, SLACK_HORIZON_STEPS
+from plas.policy.contexts import Branch, get_program_state
 from plas.policy.engines import EngineLoad, EnginePool
 from plas.policy.migration import is_worth_moving
 from plas.policy.parameters import PlasParameters
-from plas.policy.prefix_index import PrefixIndex
+from plas.policy.prefix_index import Copies, Copy, PrefixIndex
 from plas.policy.views import OpenCall
 from plas.protocol.priority import FOREGROUND, Priority, PriorityClass
+from plas.protocol.tiers import NO_STORED_CONTEXT, StoredContext
 
 PAUSE_RANGE = 0.08
 """A context of average size is paused this far above `pause_watermark`. A fan-out stays on one
@@ -34,31 +36,53 @@ def _follows_siblings(call: OpenCall, load: EngineLoad) -> bool:
     return sibling_count > 0 and new_tokens <= PAUSE_RANGE * load.spec.cache_tokens
 
 
-def _has_slot(call: OpenCall, load: EngineLoad, priority_class: PriorityClass) -> bool:
+def has_slot(call: OpenCall, load: EngineLoad, priority_class: PriorityClass) -> bool:
     # A stock server cannot always preempt a request, so each of its calls takes a slot.
     can_preempt = priority_class is FOREGROUND and load.spec.can_preempt
     used_count = load.foreground_call_count if can_preempt else load.call_count
     return used_count - load.excluded_count < load.slot_count and not load.excludes_call(call)
 
 
-def _rank_for_promotion(load: EngineLoad) -> tuple[bool, float]:
+def _rank_for_promotion(load: EngineLoad) -> tuple[bool, bool, float]:
     occupancy = load.context_tokens * load.token_share
-    return occupancy > 1, occupancy + DEADLINE_LOAD * load.deadline_weight * (occupancy <= 1)
+    return (
+        load.is_reserved,
+        occupancy > 1,
+        occupancy + DEADLINE_LOAD * load.deadline_weight * (occupancy <= 1),
+    )
+
+
+class BoundCosts(NamedTuple):
+    """What a bound call counts for in its engine's load."""
+
+    priority_class: PriorityClass
+    deadline_weight: float
+    prefill_us: int
 
 
 class Placement:
     """A foreground call counts only the foreground load, because it displaces the rest."""
 
-    def __init__(self, parameters: PlasParameters, pool: EnginePool) -> None:
+    has_store = False
+    parameter_defaults: ClassVar[dict[str, float | str]] = {}
+
+    def __init__(
+        self,
+        parameters: PlasParameters,
+        pool: EnginePool,
+        prefixes: PrefixIndex,
+        threshold_s: float,
+    ) -> None:
+        self._threshold_s = threshold_s
         self._parameters = parameters
         self._pool = pool
-        self._prefixes = PrefixIndex()
+        self._prefixes = prefixes
         self.queued_count = 0
         """The calls in the shard's queue at the last measurement."""
 
     def can_return(self, call: OpenCall, load: EngineLoad, priority_class: PriorityClass) -> bool:
         """Return whether a call whose context is cached on `load` may bind to it at once."""
-        if not (_has_slot(call, load, priority_class) and self._pool.is_eligible(call, load)):
+        if not (has_slot(call, load, priority_class) and self._pool.is_eligible(call, load)):
             return False
         if load.handle.has_slow_link and self._list_spare_engines(call, priority_class):
             return False
@@ -80,12 +104,12 @@ class Placement:
     ) -> EngineLoad | None:
         """Return the engine with capacity on which `call` costs the least, if any has capacity."""
         priority_class = priority.get_class()
-        matches = self._match_context(call, cached)
+        matches = self._match_context(call, cached, now)
         if (
             cached in matches
             and not (cached.handle.has_slow_link and self._list_spare_engines(call, priority_class))
             and _follows_siblings(call, cached)
-            and _has_slot(call, cached, priority_class)
+            and has_slot(call, cached, priority_class)
             and not is_worth_moving(cached, self._pool.least_loaded, call.prompt_tokens)
         ):
             return cached
@@ -98,7 +122,7 @@ class Placement:
             if deadline_load:
                 cost_s += deadline_load * load.deadline_weight * load.overhead_s
             if load in matches:
-                cost_s -= load.compute_recompute_s(matches[load]) / SLACK_HORIZON_STEPS
+                cost_s -= load.compute_recompute_s(matches[load].token_count) / SLACK_HORIZON_STEPS
             elif load.handle.share.is_borrowed:
                 cost_s += BORROWED_LOAD * load.overhead_s
             if cost_s < best_cost_s and self._has_capacity(call, load, priority_class):
@@ -114,21 +138,82 @@ class Placement:
         if not free_loads:
             return min(loads, key=lambda load: load.promotions_end_at)
         free_loads = [load for load in free_loads if not load.blocked_s] or free_loads
-        if cached is not None and cached in free_loads:
+        if cached is not None and cached in free_loads and not self.has_store:
             return cached
         return min(free_loads, key=_rank_for_promotion)
 
-    def record_prompt(self, call: OpenCall, load: EngineLoad) -> None:
-        self._prefixes.add_prompt(call.prompt, load, len(self._pool.loads))
+    def update_engines(self, now: float) -> None:
+        """Called after each change of the engines, and every few seconds."""
+        for load in self._pool.loads:
+            load.is_reserved = False
 
-    def _match_context(self, call: OpenCall, cached: EngineLoad | None) -> dict[EngineLoad, int]:
-        """Return the prompt tokens of `call` that each engine probably holds."""
+    def passes_queue(self, call: OpenCall, priority: Priority) -> bool:
+        """Return whether the new `call` may bind while earlier calls of its class wait."""
+        return priority.get_class() is FOREGROUND and call.prompt_tokens < SHORT_PREFILL_TOKENS
+
+    def compute_queue_key(self, call: OpenCall, priority: Priority, now: float) -> float:
+        """Return the rank of a foreground call in the shard's queue."""
+        return -math.inf if self.passes_queue(call, priority) else now + priority.slack_s
+
+    def record_binding(
+        self,
+        call: OpenCall,
+        load: EngineLoad,
+        cached: EngineLoad | None,
+        priority: Priority,
+        now: float,
+    ) -> BoundCosts:
+        copies, stored = ({}, None) if load.spec.can_preempt else self.find_copies(call, cached)
+        self._record_prompt(call, load, copies, stored, now)
+        priority_class, weight = priority.get_class(), 0.0
+        if priority_class is FOREGROUND:
+            weight = math.exp(-max(priority.slack_s, 0.0) / DEADLINE_SLACK_S)
+        cached_tokens = call.parent_tokens if load is cached else 0
+        new_tokens = call.prompt_tokens + call.record.output_tokens - cached_tokens
+        prefill_us = load.spec.cost_model.compute_prefill_us(cached_tokens, new_tokens)
+        return BoundCosts(priority_class, weight, prefill_us)
+
+    def record_release(
+        self, call: OpenCall, load: EngineLoad, parent: Branch | None, now: float
+    ) -> None:
+        """`parent` is the branch that `call` has extended."""
+        if not call.parent_tokens and (self.has_store or not load.spec.can_preempt):
+            self._prefixes.add_prompt(call.prompt, load, now, has_ended=True)
+
+    def count_stored_tokens(self, call: OpenCall, load: EngineLoad) -> int:
+        """Return the prompt tokens that `load` would not recompute at the promotion of `call`."""
+        return 0
+
+    def find_copies(self, call: OpenCall, cached: EngineLoad | None) -> tuple[Copies, Copy | None]:
+        """Return the start of the prompt that each engine has received, and that a store has."""
+        if not call.parent_tokens:
+            return self._prefixes.match_prompt(call.prompt)
+        state = get_program_state(call.member)
+        load, used_at = state.last_load, call.program.last_active_at
+        if (branch := state.find_branch(call)) is not None:
+            load, used_at = branch.load, branch.ended_at
+        stored = Copy(call.parent_tokens, used_at)
+        return {item: stored for item in (load, cached) if item is not None}, stored
+
+    def _record_prompt(
+        self, call: OpenCall, load: EngineLoad, copies: Copies, stored: Copy | None, now: float
+    ) -> None:
+        """Index the prompt, and tell a server's adapter what its tiers can hold of it."""
+        call.stored = NO_STORED_CONTEXT
+        if stored is not None:
+            is_local = load in copies and copies[load].token_count >= stored.token_count
+            call.stored = StoredContext(stored.token_count, now - stored.used_at, is_local)
+        if not call.parent_tokens:
+            self._prefixes.add_prompt(call.prompt, load, now, has_ended=False)
+
+    def _match_context(self, call: OpenCall, cached: EngineLoad | None, now: float) -> Copies:
+        """Return the start of the prompt of `call` that each engine probably holds."""
         if cached is not None and self._pool.is_eligible(call, cached):
-            return {cached: call.parent_tokens or call.prompt_tokens}
-        return {} if call.parent_tokens else self._prefixes.match_prompt(call.prompt)
+            return {cached: Copy(call.parent_tokens or call.prompt_tokens, now)}
+        return {} if call.parent_tokens else self._prefixes.match_prompt(call.prompt)[0]
 
     def _list_candidates(
-        self, call: OpenCall, matches: dict[EngineLoad, int], priority_class: PriorityClass
+        self, call: OpenCall, matches: Copies, priority_class: PriorityClass
     ) -> list[EngineLoad]:
         pool = self._pool
         holders = [load for load in matches if load.is_usable and pool.is_eligible(call, load)]
@@ -166,4 +251,4 @@ class Placement:
                 own_share, RESERVED_CACHE_SHARE
             )
             has_cache = occupancy < parameters.restore_watermark or not load.count_own_calls()
-        return has_cache and _has_slot(call, load, priority_class)
+        return has_cache and has_slot(call, load, priority_class)

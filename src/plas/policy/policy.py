@@ -11,15 +11,16 @@ from collections.abc import Mapping
 import msgspec
 
 from plas.policy.batch_admission import BatchAdmission
-from plas.policy.batching import SHORT_PREFILL_TOKENS
 from plas.policy.call_queue import CallQueue
 from plas.policy.contexts import ContextTracker, ProgramState, get_binding, get_program_state
+from plas.policy.deadlines import DeadlinePlacement
 from plas.policy.engines import EngineLoad, EnginePool, Restriction
 from plas.policy.interface import Dispatcher, Rejection
 from plas.policy.load_monitor import LoadMonitor
 from plas.policy.migration import plan_returns
-from plas.policy.parameters import TIERED_DEFAULTS, PlasParameters
-from plas.policy.placement import DEADLINE_SLACK_S, Placement
+from plas.policy.parameters import PlasParameters
+from plas.policy.placement import Placement
+from plas.policy.prefix_index import PrefixIndex
 from plas.policy.priority import (
     compute_priority,
 )
@@ -33,6 +34,7 @@ from plas.policy.promotion import (
 )
 from plas.policy.slots import ActiveSlots, count_slots
 from plas.policy.spare_placement import SparePlacement
+from plas.policy.store_model import find_shared_tiers
 from plas.policy.tiers import TieredPlacement
 from plas.policy.views import EngineHandle, OpenCall, PoolMember, Program
 from plas.protocol.cost_model import ENGINE_PRESETS
@@ -71,8 +73,11 @@ class PlasPolicy:
         self._batch_admission = BatchAdmission(
             self._monitor.batch_tenants, self._admission, self._slots
         )
-        self._spare_placement = SparePlacement(self._pool, self._queue, self._monitor)
-        self._configure(has_host_tier=False)
+        self._prefixes = PrefixIndex(self._pool)
+        self._spare_placement = SparePlacement(
+            self._pool, self._queue, self._monitor, self._prefixes
+        )
+        self._configure(Placement)
         self._overdue_wait_s = compute_overdue_wait_s(settings)
         self._next_schedule_at = -math.inf
         self._claimed_count = 0.0
@@ -183,13 +188,12 @@ class PlasPolicy:
         member = call.member
         state = self._add_call(call)
         is_restart = len(call.record.depends_on) > 1 or not call.parent_tokens
-        if is_restart and state.branch_loads and member.open_call_count == 1:
+        if is_restart and state.branches and member.open_call_count == 1:
             self._release_contexts(member, self._contexts.abandon_contexts(state), call.prompt)
         if not state.is_batch and self._monitor.is_young(state):
             self._monitor.shares.add_young_service(state.tenant, state.tenant.call_us)
         priority = self._compute_priority(call, now)
         priority_class = priority.get_class()
-        is_short = priority_class is FOREGROUND and call.prompt_tokens < SHORT_PREFILL_TOKENS
         load = cached = self._contexts.find_cached_engine(call)
         if has_timed_out := call is self._timed_out_call:
             load = self._timed_out_call = None
@@ -197,14 +201,17 @@ class PlasPolicy:
             load = self._spare_placement.place_arrival(call, cached, priority_class)
         elif cached is None or not self._placement.can_return(call, cached, priority_class):
             load = None
-            if is_short or not self._queue.has_calls(priority_class):
+            if self._placement.passes_queue(call, priority) or not self._queue.has_calls(
+                priority_class
+            ):
                 load = self._placement.select_engine(call, cached, priority, now)
-            elif self._queue.has_only_restricted_calls(priority_class):
-                self._next_schedule_at = now  # An engine that they cannot use can be idle.
+            elif self._placement.has_store or self._queue.has_only_restricted_calls(priority_class):
+                # It can be due first, or an engine that the others cannot use can be idle.
+                self._next_schedule_at = now
         if load is not None:
             self._bind_call(call, load, cached, priority, now)
             return
-        key = -math.inf if is_short else now + priority.slack_s
+        key = self._placement.compute_queue_key(call, priority, now)
         if priority_class in SPARE_CLASSES:
             # A young program goes on while its context is cached, as it would in the foreground.
             is_cached = cached is not None and self._monitor.is_young(state)
@@ -235,15 +242,16 @@ class PlasPolicy:
             self._queue.remove_call(call)
             state.next_promotion_at = min(state.next_promotion_at, now)
             return
-        self._monitor.count_service(call, state, get_binding(call).priority_class)
+        self._monitor.count_service(call, state, get_binding(call).priority_class, now)
         if report is not None and report.prefill_tokens:
             self._discount_recompute(call, engine, report)
-        # What a call without a parent has found in the cache belongs to other programs too.
-        shared_tokens = 0
-        if report is not None and not call.parent_tokens:
-            shared_tokens = max(report.cached_tokens, report.shared_tokens)
-        load = self._contexts.release_call(call, shared_tokens, now)
-        if load.call_count + load.spare_call_count + 1 >= load.slot_count:
+        parent = state.find_branch(call)
+        load = self._contexts.release_call(call, report, now)
+        self._placement.record_release(call, load, parent, now)
+        if has_store := self._placement.has_store:
+            self._contexts.expire_idle(now)
+        had_no_slot = load.call_count + load.spare_call_count + 1 >= load.slot_count
+        if had_no_slot or (has_store and self._queue.call_count):
             self._next_schedule_at = now
         if report is None or report.outcome != "completed":
             self._handle_incomplete_attempt(call, report, now)
@@ -293,27 +301,31 @@ class PlasPolicy:
             self._parameters.slowdown_target, engine_count * mean_speed
         )
 
-    def _configure(self, has_host_tier: bool) -> None:
-        """Create the components whose default parameters depend on `has_host_tier`."""
+    def _configure(self, placement_type: type[Placement]) -> None:
+        """Create the components whose default parameters depend on the kind of cache."""
         settings = self._settings
-        values = (TIERED_DEFAULTS if has_host_tier else {}) | settings.parameters
+        values = placement_type.parameter_defaults | settings.parameters
         parameters = msgspec.convert(values, PlasParameters, strict=False)
-        self._has_host_tier = has_host_tier
         self._parameters = parameters
         self._contexts.idle_grace_s = parameters.idle_grace_s
-        self._placement = (TieredPlacement if has_host_tier else Placement)(parameters, self._pool)
-        self._monitor.set_parameters(parameters)
+        self._placement = placement_type(
+            parameters, self._pool, self._prefixes, settings.promotion_threshold_s
+        )
+        self._monitor.set_parameters(parameters, placement_type.has_store)
 
     def _build_costs(self) -> PromotionCosts:
         specs = [load.spec for load in self._pool.loads] or [ASSUMED_SPEC]
         return PromotionCosts(specs, self._limits.context_tokens, self._settings.parameters)
 
     def _handle_engine_change(self, now: float) -> None:
-        # Real servers cannot transfer contexts.
-        specs = [load.spec for load in self._pool.loads]
-        has_host_tier = all(spec.host_tier and not spec.is_server for spec in specs)
-        if specs and has_host_tier != self._has_host_tier:
-            self._configure(has_host_tier)
+        loads, placement_type = self._pool.loads, Placement
+        if all(load.spec.host_tier and not load.spec.is_server for load in loads):
+            placement_type = TieredPlacement
+        elif find_shared_tiers(loads) is not None:
+            placement_type = DeadlinePlacement
+        if loads and placement_type is not type(self._placement):
+            self._configure(placement_type)
+        self._placement.update_engines(now)
         self.apply_limits()
         self._next_schedule_at = now
 
@@ -362,6 +374,9 @@ class PlasPolicy:
         if monitor.shares.is_above_share(state.tenant, monitor.is_young(state)):
             return Priority(deferred_class=EXCESS, weight=weight)
         target, scale_us = monitor.slowdown_target, monitor.get_scale_us(state)
+        if self._placement.has_store:  # All calls are then ordered by deadline.
+            branch_times = state.get_branch_times(call)
+            return compute_priority(call, target, scale_us, math.inf, now, weight, branch_times)
         return compute_priority(call, target, scale_us, self._overdue_wait_s, now, weight)
 
     def _update_priority(self, call: OpenCall, queued_class: PriorityClass, now: float) -> Priority:
@@ -377,7 +392,7 @@ class PlasPolicy:
             cost_us = engine.spec.cost_model.compute_prefill_us(report.cached_tokens, tokens)
             cost_us, state = min(cost_us, report.service_us), get_program_state(call.member)
             state.tenant.recent_us = max(state.tenant.recent_us - cost_us, 0.0)
-            if not (state.branch_loads or state.is_batch):
+            if not (state.branches or state.is_batch):
                 self._monitor.demand.service_us -= cost_us
 
     def _handle_incomplete_attempt(
@@ -416,6 +431,8 @@ class PlasPolicy:
         spec = load.spec if (load := self._pool.least_loaded) else ASSUMED_SPEC
         # The siblings of a fan-out share one recompute of their parent's context.
         shared_tokens = call.parent_tokens if call.member.scheduled_count > 1 else 0
+        if load is not None:
+            shared_tokens = max(shared_tokens, self._placement.count_stored_tokens(call, load))
         cost_us = estimate_promotion_us(spec, call.prompt_tokens, shared_tokens)
         is_young = self._monitor.is_young(get_program_state(call.member))
         self._queue.add_call(call, priority_class, int(cost_us), key, is_young)
@@ -470,6 +487,7 @@ class PlasPolicy:
         if not self._queue.call_count and self._admission.has_light_load():
             self._tenants.clear_pending_service()
         self._contexts.decay_counts(self._monitor.update_scale(now))
+        self._placement.update_engines(now)
         self._placement.queued_count = self._queue.call_count
 
     def _bind_call(
@@ -480,14 +498,6 @@ class PlasPolicy:
         priority: Priority,
         now: float,
     ) -> None:
-        priority_class = priority.get_class()
-        weight = 0.0
-        if priority_class is FOREGROUND:
-            weight = math.exp(-max(priority.slack_s, 0.0) / DEADLINE_SLACK_S)
-        cached_tokens = call.parent_tokens if load is cached else 0
-        new_tokens = call.prompt_tokens + call.record.output_tokens - cached_tokens
-        prefill_us = load.spec.cost_model.compute_prefill_us(cached_tokens, new_tokens)
-        self._contexts.bind_call(call, load, priority_class, weight, prefill_us)
-        if not call.parent_tokens:
-            self._placement.record_prompt(call, load)
-        self._dispatcher.start_attempt(call, load.handle, now, prefill_us, priority)
+        costs = self._placement.record_binding(call, load, cached, priority, now)
+        self._contexts.bind_call(call, load, *costs)
+        self._dispatcher.start_attempt(call, load.handle, now, costs.prefill_us, priority)

@@ -3,48 +3,86 @@
 A client that starts a program per user request continues the same conversation in the next one.
 """
 
+import math
 from bisect import bisect_left
 from collections import OrderedDict
 from itertools import accumulate
+from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
 
-from plas.policy.engines import CANDIDATE_COUNT, EngineLoad
+from plas.policy.engines import CANDIDATE_COUNT, EngineLoad, EnginePool
 from plas.protocol.segments import SEGMENT_BYTES, list_token_counts
 
 MIN_PREFIX_TOKENS = 4096
 """A shorter prefix is too cheap to influence placement."""
 PREFIX_GROWTH = 1.25
 """A prompt is indexed at a few message boundaries, each at least this much deeper than the last."""
-ENTRIES_PER_ENGINE = 256
+LAST_MESSAGE_COUNT = 8
+"""It is also indexed after each of its last messages, where a later prompt most often diverges."""
+ENTRIES_PER_ENGINE = 2048
+IN_PROGRESS = math.inf
+"""The `used_at` of a prefix whose first call has not ended. No store need have it yet."""
+
+
+class Copy(NamedTuple):
+    """The start of a prompt that an engine has received. It can have evicted it since."""
+
+    token_count: int
+    used_at: float
+
+
+Copies = dict[EngineLoad, Copy]
 
 
 def _list_prefixes(prompt: bytes) -> list[tuple[int, int]]:
     """Return the hash and the tokens of each indexed prefix, shortest first."""
     totals = list(accumulate(list_token_counts(prompt)))
-    prefixes = []
+    prefixes, view = [], memoryview(prompt)
+    first_of_last = len(totals) - LAST_MESSAGE_COUNT
     index = bisect_left(totals, MIN_PREFIX_TOKENS)
     while index < len(totals):
-        prefixes.append((xxh3_64_intdigest(prompt[: (index + 1) * SEGMENT_BYTES]), totals[index]))
-        index = bisect_left(totals, totals[index] * PREFIX_GROWTH)
+        prefixes.append((xxh3_64_intdigest(view[: (index + 1) * SEGMENT_BYTES]), totals[index]))
+        deeper_index = bisect_left(totals, totals[index] * PREFIX_GROWTH)
+        index = min(deeper_index, max(index + 1, first_of_last))
     return prefixes
 
 
 class PrefixIndex:
-    def __init__(self) -> None:
-        self._loads_by_hash: OrderedDict[int, list[EngineLoad]] = OrderedDict()
+    def __init__(self, pool: EnginePool) -> None:
+        self._pool = pool
+        self._uses_by_hash: OrderedDict[int, dict[EngineLoad, float]] = OrderedDict()
+        """The `Copy.used_at` of the engines that last received each prefix, oldest first."""
 
-    def add_prompt(self, prompt: bytes, load: EngineLoad, engine_count: int) -> None:
-        entries = self._loads_by_hash
+    def add_prompt(self, prompt: bytes, load: EngineLoad, now: float, *, has_ended: bool) -> None:
         for prefix_hash, _ in _list_prefixes(prompt):
-            others = [other for other in entries.pop(prefix_hash, ()) if other is not load]
-            entries[prefix_hash] = [load, *others[: CANDIDATE_COUNT - 1]]
-        while len(entries) > ENTRIES_PER_ENGINE * engine_count:
-            entries.popitem(last=False)
+            uses = self._uses_by_hash.get(prefix_hash)
+            is_stored = has_ended or (uses and min(uses.values()) < IN_PROGRESS)
+            self._add_prefix(prefix_hash, load, now if is_stored else IN_PROGRESS)
 
-    def match_prompt(self, prompt: bytes) -> dict[EngineLoad, int]:
-        """Return the tokens of `prompt` that each engine has seen. It may have evicted them."""
-        matches: dict[EngineLoad, int] = {}
-        for prefix_hash, tokens in _list_prefixes(prompt):
-            matches.update(dict.fromkeys(self._loads_by_hash.get(prefix_hash, ()), tokens))
-        return matches
+    def extend_prompt(self, prompt: bytes, parent_size: int, load: EngineLoad, now: float) -> None:
+        """Index only the whole `prompt` of an ended call, in place of its parent's."""
+        self._uses_by_hash.pop(xxh3_64_intdigest(memoryview(prompt)[:parent_size]), None)
+        self._add_prefix(xxh3_64_intdigest(prompt), load, now)
+
+    def match_prompt(self, prompt: bytes) -> tuple[Copies, Copy | None]:
+        """Return each engine's longest start of `prompt`, and the longest of an ended call."""
+        copies: Copies = {}
+        stored = None
+        for prefix_hash, token_count in reversed(_list_prefixes(prompt)):
+            for load, used_at in reversed(self._uses_by_hash.get(prefix_hash, {}).items()):
+                if load not in copies:
+                    copies[load] = Copy(token_count, used_at)
+                if stored is None and used_at < IN_PROGRESS:
+                    stored = Copy(token_count, used_at)
+        return copies, stored
+
+    def _add_prefix(self, prefix_hash: int, load: EngineLoad, used_at: float) -> None:
+        entries = self._uses_by_hash
+        uses = entries[prefix_hash] = entries.pop(prefix_hash, {})
+        uses.pop(load, None)
+        uses[load] = used_at
+        if len(uses) > CANDIDATE_COUNT:
+            del uses[next(iter(uses))]
+        if len(entries) > ENTRIES_PER_ENGINE * len(self._pool.loads):
+            entries.popitem(last=False)

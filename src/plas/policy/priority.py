@@ -12,6 +12,8 @@ from plas.protocol.priority import Priority
 
 TARGET_EXPONENT = 2.0
 """Beyond the service scale, a program's slowdown target rises with this power of its service."""
+BRANCH_START_S = 0.6
+"""Beyond the service scale, a branch starts with the slack that its target adds in this time."""
 MEDIAN_RATIO = 3.0
 """The service scale is at least this multiple of the median program's service. If all programs are
 equally long, deferring the most served ones would only delay them just before their end."""
@@ -34,12 +36,11 @@ class SavedScale(msgspec.Struct, array_like=True):
 class ServiceScale:
     """Measures the attained service up to which a program counts as short."""
 
-    def __init__(self, foreground_share: float) -> None:
+    def __init__(self) -> None:
         self.scale_us = math.inf
         self.mean_us = 0.0
         """The mean service that this model has given to recent programs."""
         self._total_us = self._other_models_us = 0.0
-        self.foreground_share = foreground_share
         self._differences = [0.0] * (len(BIN_BOUNDS_US) + 1)
         """The sum up to an index is the number of recent programs that have passed that bound."""
         self._restored_us: list[int] = []
@@ -67,7 +68,7 @@ class ServiceScale:
         self._differences[bisect(BIN_BOUNDS_US, float(earlier_us))] += 1
         self._differences[bisect(BIN_BOUNDS_US, float(attained_us))] -= 1
 
-    def update(self, decay: float) -> None:
+    def update(self, foreground_share: float, decay: float) -> None:
         """Recompute `scale_us`, and multiply the weight of all records so far by `decay`."""
         counts = list(accumulate(self._differences))[:-1]
         self._differences = [decay * difference for difference in self._differences]
@@ -76,12 +77,12 @@ class ServiceScale:
         restored_us, self._restored_us = sorted(self._restored_us), []
         if not counts[0]:
             if restored_us:
-                self.scale_us = restored_us[int(self.foreground_share * (len(restored_us) - 1))]
+                self.scale_us = restored_us[int(foreground_share * (len(restored_us) - 1))]
             return
         # A bin's width is proportional to its bound. Tiny programs add little to these sums.
         totals = list(accumulate(map(mul, counts, BIN_BOUNDS_US)))
         last_index = len(counts) - 1
-        quantile_index = bisect(totals, self.foreground_share * totals[-1], hi=last_index)
+        quantile_index = bisect(totals, foreground_share * totals[-1], hi=last_index)
         median_index = bisect(counts, -counts[0] / 2, hi=last_index, key=neg)
         mean_total_us = totals[-1] * (2 ** (1 / BINS_PER_DOUBLING) - 1) / counts[0]
         self.mean_us = mean_total_us * (1 - self._other_models_us / max(self._total_us, 1.0))
@@ -110,18 +111,25 @@ def compute_priority(
     queue_wait_s: float,
     now: float,
     weight: float = 1.0,
+    branch_times: tuple[float, float] | None = None,
 ) -> Priority:
     """Return the priority of `call`.
 
     A program's slowdown target is `base_target` up to `scale_us` of attained service, and rises
     from there. Once it leaves slack for a wait of `queue_wait_s`, the call is a background call.
-    A `weight` above 1 multiplies `scale_us`.
+    A `weight` above 1 multiplies `scale_us`. With `branch_times`, the start and the delay of the
+    call's branch, it cannot spend the slack that other branches of its program have earned.
     """
     program = call.program
     ratio = program.attained_service_us / max(weight, 1.0) / scale_us
     target = base_target * ratio**TARGET_EXPONENT if ratio > 1 else base_target
     delay_s = program.delay_s + now - max(call.runnable_at, program.last_active_at)
     slack_s = (target - 1) * (now - program.admitted_at - delay_s) - delay_s
+    if branch_times is not None:
+        started_at, delay_s = branch_times
+        delay_s += now - call.runnable_at
+        earned_s = (target - 1) * (now - started_at - delay_s)
+        slack_s = min(slack_s, earned_s + (target - base_target) * BRANCH_START_S - delay_s)
     if ratio > 1 and slack_s > queue_wait_s:
         return Priority(weight=weight)
     return Priority(target, slack_s, weight=weight)

@@ -21,11 +21,13 @@ PAUSE_WATERMARK = 0.84
 class SparePlacement:
     """Counts an engine's whole load, whereas the placement of other calls ignores these calls."""
 
-    def __init__(self, pool: EnginePool, queue: CallQueue, monitor: LoadMonitor) -> None:
+    def __init__(
+        self, pool: EnginePool, queue: CallQueue, monitor: LoadMonitor, prefixes: PrefixIndex
+    ) -> None:
         self._pool = pool
         self._queue = queue
         self._monitor = monitor
-        self._prefixes = PrefixIndex()
+        self._prefixes = prefixes
 
     def place_arrival(
         self, call: OpenCall, cached: EngineLoad | None, priority_class: PriorityClass
@@ -46,19 +48,17 @@ class SparePlacement:
         if self._can_return(call, cached, priority_class):
             return cached
         pool = self._pool
-        matches = {} if call.parent_tokens else self._prefixes.match_prompt(call.prompt)
+        matches = {} if call.parent_tokens else self._prefixes.match_prompt(call.prompt)[0]
         holders = [load for load in matches if load.is_usable and pool.is_eligible(call, load)]
         best, best_cost_s = None, math.inf
         for load in holders + pool.sample_candidates(call):
-            cost_s = _compute_step_s(load)
+            cost_s = load.compute_total_step_s()
             if load in matches:
-                cost_s -= load.compute_recompute_s(matches[load]) / SLACK_HORIZON_STEPS
+                cost_s -= load.compute_recompute_s(matches[load].token_count) / SLACK_HORIZON_STEPS
             if cost_s < best_cost_s and self._has_capacity(
                 call, load, priority_class, RESTORE_WATERMARK
             ):
                 best, best_cost_s = load, cost_s
-        if best is not None and not call.parent_tokens:
-            self._prefixes.add_prompt(call.prompt, best, len(pool.loads))
         return best
 
     def _must_yield(self, priority_class: PriorityClass) -> bool:
@@ -80,6 +80,8 @@ class SparePlacement:
     def _has_capacity(
         self, call: OpenCall, load: EngineLoad, priority_class: PriorityClass, watermark: float
     ) -> bool:
+        if load.is_reserved:
+            return False
         expects_others = bool(self._monitor.tenants.by_name)
         call_count = load.call_count + load.spare_call_count
         reserved_count = 0.0 if load.spec.can_preempt else RESERVED_SLOT_SHARE * load.slot_count
@@ -92,10 +94,5 @@ class SparePlacement:
         tokens = load.context_tokens + load.spare_tokens + call.prompt_tokens
         slowdown = EXCESS_SLOWDOWN if priority_class is EXCESS else self._monitor.slowdown_target
         return tokens * load.token_share < watermark and (
-            not expects_others or _compute_step_s(load) < slowdown * load.overhead_s
+            not expects_others or load.compute_total_step_s() < slowdown * load.overhead_s
         )
-
-
-def _compute_step_s(load: EngineLoad) -> float:
-    spare_s = load.spare_call_count * load.sequence_s + load.spare_tokens * load.context_token_s
-    return load.step_s + spare_s

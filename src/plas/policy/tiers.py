@@ -4,6 +4,7 @@ import math
 
 from plas.policy.batching import SLACK_HORIZON_STEPS
 from plas.policy.engines import EngineLoad
+from plas.policy.parameters import TIERED_DEFAULTS
 from plas.policy.placement import BORROWED_LOAD, DEADLINE_LOAD, DEADLINE_SLACK_S, Placement
 from plas.policy.views import OpenCall
 from plas.protocol.cost_model import PS_PER_S
@@ -22,6 +23,8 @@ class TieredPlacement(Placement):
     Calls with slack avoid that low-latency pool, so the other engines run long, efficient steps.
     """
 
+    parameter_defaults = TIERED_DEFAULTS
+
     def can_return(self, call: OpenCall, load: EngineLoad, priority_class: PriorityClass) -> bool:
         if priority_class is FOREGROUND or (
             self.queued_count and not self._accepts_background(load)
@@ -34,12 +37,13 @@ class TieredPlacement(Placement):
     ) -> EngineLoad | None:
         priority_class = priority.get_class()
         has_slack = priority_class is BACKGROUND or priority.slack_s > DEADLINE_SLACK_S
-        matches = self._match_context(call, cached)
+        copies = self._match_context(call, cached, now)
+        matches = {load: copy.token_count for load, copy in copies.items()}
         stored_tokens = call.parent_tokens or max(matches.values(), default=0)
         new_tokens = call.prompt_tokens - stored_tokens
         best, best_cost_s, best_load_s, best_prefill_s = None, math.inf, 0.0, 0.0
         pool = None if has_slack else self._list_low_latency_pool(call, priority.slowdown_target)
-        for load in pool or self._list_candidates(call, matches, priority_class):
+        for load in pool or self._list_candidates(call, copies, priority_class):
             if not (priority_class is FOREGROUND or self._accepts_background(load)):
                 continue
             spec = load.spec
