@@ -140,7 +140,7 @@ def test_response_is_parsed_however_it_is_split(is_streamed, text, offsets):
     chunks = []
     parser = _ResponseParser(chunks.append)
     offsets = [0, *sorted(offsets), len(body) + 200]
-    has_ended = any(parser.parse(200, [body[i:j]]) for i, j in itertools.pairwise(offsets))
+    has_ended = any(parser.parse(200, body[i:j]) for i, j in itertools.pairwise(offsets))
     assert has_ended == is_streamed
     parser.parse_document()
     assert [chunk.choices[0].message.content for chunk in chunks] == [text]

@@ -1,14 +1,17 @@
 """Decoding a read at once gives the same answer, counts and previews as decoding each event."""
 
+import asyncio
 import itertools
 import json
 from collections import defaultdict
+from unittest.mock import Mock, patch
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from plas.engine.adapter.client import OpenResponse, ServerError, _ResponseParser
+from plas.engine.adapter.client import ServerError, _ResponseParser
+from plas.engine.adapter.connection import Connection
 from plas.engine.adapter.stream_poller import StreamPoller
 from plas.protocol.engines import (
     REASONING_CHANNEL,
@@ -79,37 +82,45 @@ def split_sequence(sequence, offsets):
     return [sequence[start:end] for start, end in itertools.pairwise(offsets)]
 
 
+def frame_chunks(pieces):
+    return b"".join(b"%x\r\n%b\r\n" % (len(piece), piece) for piece in pieces)
+
+
 class StreamReader:
-    """The `Connection` of a poller. It also assembles the engine's previews."""
+    """Connects a scripted socket to an engine as an enrolment does."""
 
     def __init__(self, is_polled=True, is_streaming=True):
         self.harness = harness = Harness()
         harness.dispatch_call(0, is_streaming=is_streaming)
         self.engine = engine = harness.engine
         self.request = engine.requests.by_attempt[0]
-        self.parser = _ResponseParser(lambda chunk: engine.accept_chunk(0, chunk, harness.now))
-        self.poller, self.pieces, self.has_ended = StreamPoller(engine), [], False
-        self.is_polled = is_polled
+        self.poller, self.is_polled = StreamPoller(engine), is_polled
+        self.socket = Mock(connect_ex=lambda _: 0, sendmsg=lambda buffers: len(buffers[0]))
+        self.response = asyncio.Future(loop=Mock())
+        loop = Mock(create_future=lambda: self.response)
+        with (
+            patch("plas.engine.adapter.connection.open_socket", lambda _: self.socket),
+            patch("asyncio.get_running_loop", lambda: loop),
+        ):
+            self.connection = Connection(0, None, None)
+        parser = _ResponseParser(lambda chunk: engine.accept_chunk(0, chunk, harness.now))
+        self.connection.send_request([b"request"], parser.parse, 0.0)
+        self.read(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n")
 
-    def start_polling(self):
-        pass
-
-    def receive(self):
-        return bool(self.pieces)
-
-    def deliver(self):
-        self.has_ended = self.parser.parse(200, self.pieces)
-
-    def read(self, pieces):
+    def read(self, data, is_wakeup=False):
+        """Return whether the response has ended."""
         self.harness.now += 0.1
-        self.pieces = list(pieces)
-        if not self.poller.streams:
-            self.deliver()
+        self.socket.recv.side_effect = [data, BlockingIOError()]
+        if is_wakeup or not self.poller.streams:
+            self.connection.read()
         self.poller.read_streams(self.harness.now)
         has_output = self.request.attempt.output.completion.has_output
         if self.is_polled and has_output and not self.poller.streams:
-            self.poller.add_stream(self.request, OpenResponse(self, self.parser.data))
-        return self.has_ended
+            self.poller.add_stream(self.request, self.connection)
+        return self.response.done() and bool(self.response.result())
+
+    def read_events(self, events):
+        self.read(frame_chunks(events))
 
     def assemble_previews(self):
         texts = defaultdict(str)
@@ -126,18 +137,23 @@ class StreamReader:
 @settings(derandomize=True, deadline=None, max_examples=300)
 @given(
     draw_streams(),
-    st.lists(st.integers(0, 10_000), max_size=4),
     st.lists(st.integers(0, 10_000), max_size=2),
-    st.lists(st.integers(0, 100), min_size=4, max_size=30),
+    st.lists(st.integers(0, 10_000), max_size=2),
+    st.randoms(use_true_random=False),
 )
-def test_answer_is_that_of_the_server_for_any_split(stream, cuts, merges, read_offsets):
+def test_answer_is_that_of_the_server_for_any_split(stream, cuts, merges, generator):
+    """`cuts` and `merges` change the HTTP chunks. Most reads end with one, and some do not."""
     events, expected_texts = stream
     boundaries = list(itertools.accumulate(map(len, events)))
     kept_boundaries = set(boundaries) - {boundaries[index % len(events)] for index in merges}
     pieces = split_sequence(b"".join(events), [*kept_boundaries, *cuts])
+    data, read_offsets = b"", []
+    for piece in pieces:
+        data += frame_chunks([piece])
+        read_offsets += [len(data) - size for size in generator.choice([[], [0], [0], [2], [0, 9]])]
     reader, reference = StreamReader(), StreamReader(is_polled=False)
-    for read in split_sequence(pieces, read_offsets):
-        has_ended = reader.read(read)
+    for read in split_sequence(data, [*read_offsets, *cuts]):
+        has_ended = reader.read(read, is_wakeup=generator.randrange(10) == 9)
         assert has_ended == reference.read(read)
         assert reader.request.received_at == reference.request.received_at
         assert reader.request.attempt.build_work(0.0).service_us == (
@@ -170,8 +186,8 @@ def test_run_is_one_preview_and_a_cancellation_counts_its_tokens(field, null_fie
         build_event(null_fields | delta, count if has_usage else None)
         for count, delta in enumerate(deltas, 1)
     ]
-    reader.read(events[:2])
-    reader.read(events[2:])
+    reader.read_events(events[:2])
+    reader.read_events(events[2:])
     [previews] = reader.harness.list_reports(Previews)
     assert [item[2:] for item in previews.items] == [(2, "cde", 5)]
     reader.engine.handle_command(Abort(0, 0), reader.harness.now)
@@ -181,16 +197,29 @@ def test_run_is_one_preview_and_a_cancellation_counts_its_tokens(field, null_fie
 def test_run_is_previewed_only_once_a_client_reads_it():
     reader = StreamReader(is_streaming=False)
     events = [build_event({"content": token}, count) for count, token in enumerate("abc", 1)]
-    reader.read(events[:1])
-    reader.read(events[1:2])
+    reader.read_events(events[:1])
+    reader.read_events(events[1:2])
     assert not reader.assemble_previews()
     reader.engine.handle_command(Stream(0, 0), reader.harness.now)
-    reader.read(events[2:])
+    reader.read_events(events[2:])
     assert reader.assemble_previews() == {TEXT_CHANNEL: "abc"}
 
 
-def test_error_in_an_event_with_text_ends_the_request():
+@pytest.mark.parametrize(
+    ("old", "new"), [(b'"model": "m"', b'"error": "m"'), (b'n": null', b'n":"error"')]
+)
+def test_event_that_differs_outside_its_text_is_decoded(old, new):
     reader = StreamReader()
-    reader.read([build_event({"content": "a"}, 1)])
-    with pytest.raises(ServerError, match="cause"):
-        reader.read([build_event({"content": "b"}, 2).replace(b"{", b'{"error":"cause",', 1)])
+    reader.read_events([build_event({"content": "a"}, 1)])
+    with pytest.raises(ServerError, match="error"):
+        reader.read_events([build_event({"content": "b"}, 2).replace(old, new)])
+
+
+def test_removed_stream_delivers_its_unread_tokens():
+    reader = StreamReader()
+    events = [build_event({"content": token}, count) for count, token in enumerate("abc", 1)]
+    reader.read_events(events[:1])
+    reader.socket.recv.side_effect = [frame_chunks(events[1:])]
+    reader.poller.remove_stream(0)
+    reader.engine.handle_command(Abort(0, 0), reader.harness.now)
+    assert reader.harness.get_result(0).decode_tokens == 3

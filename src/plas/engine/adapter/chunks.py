@@ -110,8 +110,6 @@ class Completion(msgspec.Struct):
     timings: Timings | None = None
     finish_reason: str | None = None
     stop_sequence: str | None = None
-    last_delta: Delta = _EMPTY_DELTA
-    """The latest one with output."""
     _tool_calls_by_key: dict[tuple[int | None, str], ToolCall] = {}
     _latest_ids: dict[int | None, str] = {}
     """A key is an index and the server's ID. A delta without an ID has the latest of its index."""
@@ -141,7 +139,7 @@ class Completion(msgspec.Struct):
             refusal = delta.refusal if isinstance(delta.refusal, str) else ""
             self.refusal += refusal
             if text or reasoning or refusal or delta.tool_calls:
-                self.has_output, self.final_token_count, self.last_delta = True, None, delta
+                self.has_output, self.final_token_count = True, None
                 if not reported_tokens:
                     self.token_count += 1
             if reasoning:
@@ -157,10 +155,11 @@ class Completion(msgspec.Struct):
         if chunk.usage is not None:
             self.final_token_count = chunk.usage.completion_tokens
 
-    def find_tool_call(self, server_index: int | None) -> tuple[int, ToolCall]:
-        """Return the tool call that a delta without an ID extends, and its index."""
-        tool_call = self._tool_calls_by_key[server_index, self._latest_ids[server_index]]
-        return [item is tool_call for item in self.tool_calls].index(True), tool_call
+    def find_tool_call(self, server_index: int | None) -> int | None:
+        """Return the index of the tool call that a delta without an ID extends, if any."""
+        key = (server_index, self._latest_ids.get(server_index, ""))
+        tool_call = self._tool_calls_by_key.get(key)
+        return next((i for i, item in enumerate(self.tool_calls) if item is tool_call), None)
 
     def count_reasoning_tokens(self) -> int:
         """Return the server's count, or else the reasoning's share of `token_count`."""

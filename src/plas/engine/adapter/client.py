@@ -7,7 +7,7 @@ import re
 import time
 from collections.abc import Callable, Sequence
 from email.utils import parsedate_to_datetime
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 
@@ -96,22 +96,14 @@ class ResponseTooLargeError(ServerError):
         super().__init__(f"a response or event exceeds {MAX_BUFFER_BYTES} bytes")
 
 
-class OpenResponse(NamedTuple):
-    """Lets the caller of `stream_completion` read whole events from `connection` by itself."""
-
-    connection: Connection
-    incomplete_event: bytearray
-    """What the parser holds at any time."""
-
-
 class _Buffer:
     """Collects the body of a response."""
 
     def __init__(self) -> None:
         self.data = bytearray()
 
-    def append(self, _status: int, pieces: list[bytes]) -> None:
-        self.data += b"".join(pieces)
+    def append(self, _status: int, data: bytes) -> None:
+        self.data += data
         if len(self.data) > MAX_BUFFER_BYTES:
             raise ResponseTooLargeError
 
@@ -125,14 +117,13 @@ class _ResponseParser(_Buffer):
         self.is_finished = self.is_stream = self.has_usage = self._has_output = False
         self._on_chunk = on_chunk
 
-    def parse(self, status: int, pieces: list[bytes]) -> bool:
+    def parse(self, status: int, data: bytes) -> bool:
         """Return whether the stream is complete, even if the server does not end its response."""
-        data = b"".join(pieces)
         if not (self.is_stream or self.data) and status == 200:
             data = data.lstrip()
             self.is_stream = data[:1] not in (b"", b"{")
         if not self.is_stream or b"\n" not in data:
-            self.append(status, [data])
+            self.append(status, data)
             return False
         if self.data:
             data = bytes(self.data) + data
@@ -216,7 +207,7 @@ class ServerClient:
         on_chunk: Callable[[Chunk], None],
         headers: dict[str, str] | None = None,
         is_text_completion: bool = False,
-        on_send: Callable[[OpenResponse], None] = lambda _response: None,
+        on_connection: Callable[[Connection], None] = lambda _connection: None,
     ) -> None:
         """Pass each chunk to `on_chunk`, and return at the end of a complete response."""
         parser = _ResponseParser(on_chunk, is_text_completion)
@@ -228,7 +219,7 @@ class ServerClient:
                 [body] if isinstance(body, bytes) else body,
                 headers,
                 kind="completion",
-                on_connection=lambda connection: on_send(OpenResponse(connection, parser.data)),
+                on_connection=on_connection,
             )
             if head.status != 200:
                 raise _build_status_error(head, parser.data)

@@ -31,8 +31,8 @@ POLLED_LOW_WATER_BYTES = 32 * 1024
 MAX_SEND_BUFFER_COUNT = os.sysconf("SC_IOV_MAX")
 
 Buffer = bytes | memoryview
-BodyHandler = Callable[[int, list[bytes]], bool | None]
-"""Takes the status and the pieces of the body in one read.
+BodyHandler = Callable[[int, bytes], bool | None]
+"""Takes the status and the part of the body in one read.
 
 It ends the request with an exception, or by returning true if the rest of the body is not needed.
 """
@@ -69,10 +69,11 @@ class Connection:
             self._socket.close()
             raise OSError(code, os.strerror(code))
         self._tls = tls
-        self.pieces: list[bytes] = []
-        self.on_body = self.pieces.append  # The parser calls this without a Python frame.
+        self.last_chunk = b""
+        """The HTTP chunk with which the parsed input ends, if it ends with a whole one."""
+        self._pieces: list[bytes] = []
+        self.on_body = self._pieces.append  # The parser calls this without a Python frame.
         self._parser = httptools.HttpResponseParser(self)
-        self._feed_parser = self._parser.feed_data
         self.status, self._retry_after = 0, b""
         self.is_closed = self._is_established = self._is_reading = self._is_writing = False
         self._is_chunked = self._is_complete = self._keeps_alive = False
@@ -108,57 +109,54 @@ class Connection:
 
     def read(self) -> None:
         """Handle what has arrived, if anything."""
-        if self.receive():
-            self.deliver()
+        if data := self.receive():
+            self.parse(data)
 
-    def receive(self) -> bool:
-        """Read once. If this returns true, the caller must clear `pieces`, or `deliver` them."""
+    def receive(self) -> bytes:
+        """Read once. The caller must `parse` the result, unless it knows it to be whole chunks."""
         try:
             data = self._socket.recv(READ_BYTES)
-            is_last = not data
-            if (tls := self._tls) is not None and data:
-                if self._request:
-                    self._send_encrypted(tls, data)
-                    return False
+            if (tls := self._tls) is None or not data:
+                is_last = not data
+            elif self._request:
+                self._send_encrypted(tls, data)
+                return b""
+            else:
                 data, is_last = tls.decrypt(data), tls.is_closed
         except BlockingIOError:
-            return False
+            return b""
         except OSError as error:
             self._fail(error)
-            return False
-        if self._response is None:
-            if data or is_last:
-                self.close()
-            return False
-        try:
-            self._feed_parser(data)
-        except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
-            self.deliver()
-            self._end_response(ConnectionError(f"the response is not valid HTTP: {error}"))
-            self.close()
-            return False
-        if not (is_last or self._is_complete):
-            return bool(self.pieces)
-        self.deliver()
-        if self._is_complete:
-            self._end_response(None)
-        if is_last or self._unsent or not self._keeps_alive:
+            return b""
+        if is_last:
+            self.parse(data)
             self._fail(None)
-        return False
+            return b""
+        return data
 
-    def deliver(self) -> None:
-        """Pass `pieces` to the handler of the request."""
-        pieces, response = self.pieces, self._response
-        if pieces and self._handle_body and response and not response.cancelled():
-            try:
-                is_done, failure = self._handle_body(self.status, pieces), None
-            except Exception as error:
-                is_done, failure = True, error
-            if is_done:
-                self._end_response(failure)
-                if not self._is_complete:
-                    self.close()
+    def parse(self, data: bytes) -> None:
+        """Pass the body in `data` to the handler of the request."""
+        handle_body, pieces, failure = self._handle_body, self._pieces, None
+        if handle_body is None or self._response is None or self._response.cancelled():
+            self.close()
+            return
+        try:
+            self._parser.feed_data(data)
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
+            failure = ConnectionError(f"the response is not valid HTTP: {error}")
+        last_piece, body = pieces[-1] if pieces else b"", b"".join(pieces)
         pieces.clear()
+        is_whole = data.endswith(b"%x\r\n%b\r\n" % (len(last_piece), last_piece))
+        self.last_chunk = last_piece if is_whole else b""
+        try:
+            is_done = bool(body and handle_body(self.status, body)) or self._is_complete
+        except Exception as error:
+            self._end_response(error)
+            is_done = True
+        if is_done or failure:
+            self._end_response(None if is_done else failure)
+            if failure or self._unsent or not (self._is_complete and self._keeps_alive):
+                self.close()
 
     def close(self) -> None:
         if self.is_closed:
@@ -170,7 +168,7 @@ class Connection:
         if self._is_writing:
             self._loop.remove_writer(self._socket.fileno())
         self._socket.close()
-        del self._parser, self._feed_parser  # They refer to this object.
+        del self._parser  # It refers to this object.
 
     def on_header(self, name: bytes, value: bytes) -> None:
         name = name.lower()

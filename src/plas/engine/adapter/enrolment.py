@@ -14,11 +14,11 @@ import msgspec
 from plas.engine.adapter.chunks import Chunk
 from plas.engine.adapter.client import (
     MAX_BUFFER_BYTES,
-    OpenResponse,
     ResponseTooLargeError,
     ServerClient,
     ServerError,
 )
+from plas.engine.adapter.connection import Connection
 from plas.engine.adapter.conversation import (
     AssembledPrompt,
     InvalidPromptError,
@@ -322,7 +322,7 @@ class Enrolment:
         prefill = find_repeated_prefill(request, self._info)
         open_request = engine.requests.by_attempt[attempt_id]
         completion = open_request.attempt.output.completion
-        responses: list[OpenResponse] = []
+        connections: list[Connection] = []
         answered_at = math.inf
 
         def deliver_chunk(chunk: Chunk) -> None:
@@ -337,8 +337,8 @@ class Enrolment:
             needs_update = engine.accept_chunk(attempt_id, chunk, now := get_time())
             if completion.has_output and now < answered_at:
                 answered_at = now
-                if responses and not completion.finish_reason:
-                    self._poller.add_stream(open_request, responses[-1])
+                if connections and not completion.finish_reason:
+                    self._poller.add_stream(open_request, connections[-1])
                     self._host.polls.add_poll(engine.spec.engine, self._read_streams)
             if needs_update:
                 self._host.update_engine(engine, engine.advance)
@@ -348,7 +348,7 @@ class Enrolment:
         body = encode_request_pieces(request, self._info, salt)
         try:
             await self._client.stream_completion(
-                body, deliver_chunk, headers, sampling.is_text_completion, responses.append
+                body, deliver_chunk, headers, sampling.is_text_completion, connections.append
             )
         finally:
             self._poller.streams.pop(attempt_id, None)

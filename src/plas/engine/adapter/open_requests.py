@@ -150,10 +150,13 @@ class OpenRequests:
         self.received_at = self._silence_started_at = request.received_at = now
         if request.is_opaque:
             return
-        output_tokens, calibration = request.attempt.output.completion.token_count, self.calibration
+        calibration = self.calibration
+        if request.first_step is not None and now < calibration.next_sample_at:
+            return
+        output_tokens = request.attempt.output.completion.token_count
         if request.first_step is None:
             self._record_first_tokens(request, max(output_tokens, 1), now)
-        elif now >= calibration.next_sample_at:
+        else:
             self.update_predictions(now)
             oldest = None if follows_prefill else next(iter(self.prefilling.values()), None)
             prefill_s = 0.0 if oldest is None else self.predict_prefill_s(oldest)

@@ -6,7 +6,7 @@ import msgspec
 from xxhash import xxh3_64_hexdigest
 
 from plas.engine.adapter.chunks import Chunk, Completion
-from plas.engine.adapter.runs import Run, find_run
+from plas.engine.adapter.runs import Run, start_run
 from plas.engine.adapter.token_collector import TokenCollector
 from plas.protocol.chat import AnswerDetails, ToolCall, is_json
 from plas.protocol.engines import (
@@ -39,11 +39,11 @@ class Output:
         self.close_run()
         self.completion.add_chunk(chunk)
 
-    def open_run(self) -> Run | None:
-        """Return the run that continues the latest delta. `completion` lacks its text for now."""
+    def open_run(self, event: bytes) -> Run | None:
+        """Return the run that continues the latest `event`. `completion` lacks its text for now."""
         self.close_run()
-        if self.tokens is None and (run := find_run(self.completion)) is not None:
-            self._run, run.offset = run, len(getattr(run.owner, run.field))
+        if self.tokens is None and (run := start_run(self.completion, event)) is not None:
+            self._run = run
             if self._streamed_lengths.get(run.channel) == run.offset:
                 run.previewed_id = self._dispatch.attempt_id
         return self._run

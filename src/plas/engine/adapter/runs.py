@@ -1,141 +1,80 @@
-"""Decodes a run with one library call: consecutive events that only extend one channel's text.
+"""Runs: consecutive events of a stream that differ only in their text and their token counts.
 
-Nearly all events of a stream are in runs. The types below admit only events for which
-`Completion.add_chunk` would do nothing else, and any other event makes the decoder fail.
+Nearly all events are in one. A run decodes one event in full, and compares the bytes of the next
+ones with it, HTTP framing included. Any other byte sends the whole read to the general parser.
 """
 
+import itertools
+import re
 from collections.abc import Callable
-from functools import cache
-from typing import Annotated, Any, Generic, TypeVar
+from functools import lru_cache
 
 import msgspec
+from stringzilla import count as count_occurrences
 
-from plas.engine.adapter.chunks import Completion, Usage
+from plas.engine.adapter.chunks import (
+    Choice,
+    Chunk,
+    Completion,
+    Delta,
+    FunctionDelta,
+    ToolCallDelta,
+)
 from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL, Preview
 
-_Text = Annotated[str, msgspec.Meta(min_length=1)]
-_DeltaT = TypeVar("_DeltaT")
+MAX_EVENT_BYTES = 2048
+_TEXT = rb'((?:[^"\\]++|\\.)++)'
 
-
-class _Delta(msgspec.Struct, gc=False, kw_only=True):
-    refusal: None = None
-
-
-class _ContentDelta(_Delta):
-    text: _Text = msgspec.field(name="content")
-    tool_calls: tuple[()] | None = None
-    reasoning: None = None
-    reasoning_content: None = None
-
-
-class _ReasoningDelta(_Delta):
-    text: _Text = msgspec.field(name="reasoning")
-    tool_calls: tuple[()] | None = None
-    content: None = None
-    reasoning_content: str | None = None
-
-
-class _ReasoningContentDelta(_Delta):
-    text: _Text = msgspec.field(name="reasoning_content")
-    tool_calls: tuple[()] | None = None
-    content: None = None
-    reasoning: None = None
-
-
-class _Function(msgspec.Struct, gc=False):
-    arguments: _Text
-    name: None = None
-
-
-class _ToolCall(msgspec.Struct, gc=False):
-    function: _Function
-    index: int | None = None
-    id: None = None
-
-
-class _ArgumentsDelta(_Delta):
-    tool_calls: tuple[_ToolCall]
-    content: None = None
-    reasoning: None = None
-    reasoning_content: None = None
-
-
-class _Choice(msgspec.Struct, Generic[_DeltaT], gc=False):
-    delta: _DeltaT
-    finish_reason: None = None
-    message: None = None
-
-
-class _Chunk(msgspec.Struct, Generic[_DeltaT], gc=False, kw_only=True):
-    choices: tuple[_Choice[_DeltaT]]
-    timings: None = None
-    error: None = None
-
-
-class _CountedChunk(_Chunk[_DeltaT], Generic[_DeltaT]):
-    usage: Usage
-
-
-class _UncountedChunk(_Chunk[_DeltaT], Generic[_DeltaT]):
-    usage: None = None
-
-
-@cache
-def _build_decoder(delta_type: type, has_usage: bool) -> Callable[[bytes], list[Any]]:
-    chunk_type: Any = _CountedChunk if has_usage else _UncountedChunk
-    return msgspec.json.Decoder(chunk_type[delta_type]).decode_lines
+_search_text = re.compile(rb'"(?:content|reasoning(?:_content)?|arguments)": ?"%b' % _TEXT).search
+_search_counts = re.compile(rb'"(?:total|completion)_tokens": ?\d').search
+_split_counts = re.compile(rb'(?<=_tokens":) ?\d+').split
+_decode_chunk = msgspec.json.Decoder(Chunk).decode
+_decode_text = msgspec.json.Decoder(str).decode
 
 
 class Run(msgspec.Struct, gc=False):
     """Counts tokens in `completion` at once. `close` adds its text to `field` of `owner`."""
 
+    source: bytes
+    """An event with the form of the others: `start`, a text, `middle`, and the counts."""
+    start: bytes
+    middle: bytes
+    split_events: Callable[[bytes], list[bytes]]
+    """Returns for each event the unmatched bytes before it, its text and any count of tokens."""
     completion: Completion
     channel: int
     owner: object
     field: str
-    decode: Callable[[bytes], list[Any]]
-    tool_index: int | None = None
-    """The server's index of the tool call."""
+    offset: int
     previewed_id: int | None = None
     """The attempt's ID, if all earlier text of the channel has been streamed."""
-    offset: int = 0
     texts: list[str] = []
     is_open: bool = True
 
-    def add_events(self, events: list[bytes], previews: list[Preview]) -> bool:
-        """Return false, and change nothing, unless each of `events` is one event of the run."""
-        lines = b""
-        for event in events:
-            if not event.startswith(b"data:") or event[-1] != 10:
-                return False
-            lines += event[5:]
+    def add_events(self, data: bytes, previews: list[Preview]) -> bool:
+        """Return false, and change nothing, unless `data` is HTTP chunks of one event each."""
+        parts = self.split_events(data)
+        event_count = len(parts) // 3
+        if (
+            any(parts[::3])
+            or count_occurrences(data, self.start) != event_count
+            or count_occurrences(data, self.middle) != event_count
+        ):
+            return False
         try:
-            chunks = self.decode(lines)
-        except (msgspec.DecodeError, UnicodeError, RecursionError):
+            text = _decode_text(b'"%b"' % b"".join(parts[1::3]))
+        except (msgspec.DecodeError, UnicodeError):
             return False
-        if len(chunks) != len(events):
-            return False
-        text = ""
-        if self.channel < 0:
-            for chunk in chunks:
-                text += chunk.choices[0].delta.text
-        else:
-            for chunk in chunks:
-                if (tool_call := chunk.choices[0].delta.tool_calls[0]).index != self.tool_index:
-                    return False
-                text += tool_call.function.arguments
         completion = self.completion
-        if (usage := chunks[-1].usage) is None:
-            completion.token_count += len(chunks)
-        elif usage.completion_tokens > completion.token_count:
-            completion.usage = usage
-            completion.token_count = completion.final_token_count = usage.completion_tokens
+        if not parts[-2]:
+            token_count = completion.token_count + event_count
+        elif (token_count := int(parts[-2])) > completion.token_count:
+            completion.final_token_count = token_count
         else:
             return False
+        completion.token_count = token_count
         if self.previewed_id is not None:
-            previews.append(
-                (self.previewed_id, self.channel, self.offset, text, completion.token_count)
-            )
+            previews.append((self.previewed_id, self.channel, self.offset, text, token_count))
         self.offset += len(text)
         self.texts.append(text)
         return True
@@ -145,23 +84,57 @@ class Run(msgspec.Struct, gc=False):
         setattr(self.owner, self.field, getattr(self.owner, self.field) + "".join(self.texts))
 
 
-def find_run(completion: Completion) -> Run | None:
-    """Return the run that would continue the latest delta of `completion`."""
-    delta, has_usage = completion.last_delta, completion.final_token_count is not None
-    if completion.finish_reason or completion.timings:
+def start_run(completion: Completion, event: bytes) -> Run | None:
+    """Return the run of `event`, the latest of `completion`, if that has only extended a text."""
+    is_whole = event.startswith(b"data:") and event.endswith((b"\n\n", b"\r\n\r\n"))
+    if not is_whole or len(event) > MAX_EVENT_BYTES or not (text := _search_text(event)):
         return None
-    if delta.tool_calls:
-        # After a fragment without an ID, further ones change nothing but the arguments.
-        if (fragment := delta.tool_calls[-1]).id:
+    start, rest = event[: text.start(1)], event[text.end(1) :]
+    try:  # The NUL shows which field the search has found.
+        chunk = _decode_chunk(b"%b\\u0000%b" % (start[5:], rest))
+    except (msgspec.DecodeError, UnicodeError, RecursionError):
+        return None
+    match chunk:
+        case Chunk([Choice(Delta() as delta, None, message=None)], timings=None, error=None):
+            target = None if completion.finish_reason else _find_target(completion, delta)
+        case _:
             return None
-        channel, tool_call = completion.find_tool_call(fragment.index)
-        decode = _build_decoder(_ArgumentsDelta, has_usage)
-        return Run(completion, channel, tool_call.function, "arguments", decode, fragment.index)
-    if delta.content:
-        decode = _build_decoder(_ContentDelta, has_usage)
-        return Run(completion, TEXT_CHANNEL, completion, "text", decode)
-    if delta.reasoning or delta.reasoning_content:
-        delta_type = _ReasoningDelta if delta.reasoning else _ReasoningContentDelta
-        decode = _build_decoder(delta_type, has_usage)
-        return Run(completion, REASONING_CHANNEL, completion, "reasoning", decode)
+    counts = _search_counts(rest)
+    middle = rest[: counts.end() - 1] if counts else rest
+    literals = tuple(_split_counts(rest[counts.start() :])) if counts else ()
+    count_names = sum(literal.endswith(b'"completion_tokens":') for literal in literals)
+    if target is None or bool(counts) != count_names or count_names != (chunk.usage is not None):
+        return None
+    split_events = _compile_splitter(len(start), len(middle), literals)
+    offset = len(getattr(*target[1:]))
+    return Run(event, start, middle, split_events, completion, *target, offset)
+
+
+def _find_target(completion: Completion, delta: Delta) -> tuple[int, object, str] | None:
+    """Return the channel, object and field that get the NUL, if `delta` has nothing else."""
+    texts = (delta.content, delta.reasoning, delta.reasoning_content, delta.refusal)
+    match list(filter(None, texts)), delta.tool_calls or []:
+        case ["\0"], [] if delta.content:
+            return TEXT_CHANNEL, completion, "text"
+        case ["\0"], []:
+            return REASONING_CHANNEL, completion, "reasoning"
+        case [], [ToolCallDelta(index, None | "", FunctionDelta(None | "", "\0"))]:
+            # After one fragment without an ID, further ones change nothing but the arguments.
+            if (channel := completion.find_tool_call(index)) is not None:
+                return channel, completion.tool_calls[channel].function, "arguments"
     return None
+
+
+@lru_cache(maxsize=1024)
+def _compile_splitter(
+    start_bytes: int, middle_bytes: int, literals: tuple[bytes, ...]
+) -> Callable[[bytes], list[bytes]]:
+    """`literals` surround the counts, and the first ends the middle.
+
+    The pattern skips the start and the middle, which a comparison with SIMD checks much faster.
+    """
+    pattern = rb"[0-9a-f]++\r\n.{%d}%b.{%d}" % (start_bytes, _TEXT, middle_bytes)
+    for name, literal in itertools.pairwise(literals):
+        pattern += rb" ?(\d{1,7})" if name.endswith(b'"completion_tokens":') else rb" ?\d++"
+        pattern += re.escape(literal)
+    return re.compile(pattern + (rb"\r\n" if literals else rb"()\r\n"), re.DOTALL).split

@@ -2,7 +2,6 @@
 
 import msgspec
 
-from plas.engine.adapter.client import OpenResponse
 from plas.engine.adapter.connection import Connection
 from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.open_requests import OpenRequest
@@ -13,7 +12,6 @@ from plas.protocol.engines import Preview
 class _Stream(msgspec.Struct, gc=False):
     connection: Connection
     request: OpenRequest
-    incomplete_event: bytearray
     run: Run | None = None
 
 
@@ -24,10 +22,9 @@ class StreamPoller:
         self._engine = engine
         self.streams: dict[int, _Stream] = {}
 
-    def add_stream(self, request: OpenRequest, response: OpenResponse) -> None:
-        response.connection.start_polling()
-        stream = _Stream(response.connection, request, response.incomplete_event)
-        self.streams[request.attempt.dispatch.attempt_id] = stream
+    def add_stream(self, request: OpenRequest, connection: Connection) -> None:
+        connection.start_polling()
+        self.streams[request.attempt.dispatch.attempt_id] = _Stream(connection, request)
 
     def remove_stream(self, attempt_id: int) -> None:
         """Pass on the stream's unread output, so that a cancellation counts it."""
@@ -37,16 +34,15 @@ class StreamPoller:
     def read_streams(self, now: float) -> None:
         extended_requests = []
         previews: list[Preview] = []
-        for stream in [item for item in self.streams.values() if item.connection.receive()]:
-            run, pieces = stream.run, stream.connection.pieces
-            if run is None or not run.is_open:
-                output = stream.request.attempt.output
-                run = stream.run = None if stream.incomplete_event else output.open_run()
-            if run is not None and run.add_events(pieces, previews):
-                pieces.clear()
+        for stream in self.streams.values():
+            if not (data := (connection := stream.connection).receive()):
+                continue
+            run = stream.run
+            if run is None or run.source is not connection.last_chunk or not run.is_open:
+                run = stream.run = stream.request.attempt.output.open_run(connection.last_chunk)
+            if run is not None and run.add_events(data, previews):
                 extended_requests.append(stream.request)
             else:
-                stream.run = None
-                stream.connection.deliver()
+                connection.parse(data)
         self._engine.accept_runs(extended_requests, previews, now)
         self._engine.report_progress(now, 0.0, streaming_only=True)

@@ -4,11 +4,11 @@ import asyncio
 import math
 from collections.abc import Callable
 
-from plas.engine.clock import STREAM_INTERVAL_S
-
+POLL_INTERVAL_S = 0.115
+"""Wall seconds. Each read costs every node on its path, and gaps should stay within 130 ms."""
 SLICE_COUNT = 10
 """One slice blocks the event loop, and then each gateway, for only a few milliseconds."""
-TICK_S = STREAM_INTERVAL_S / SLICE_COUNT
+TICK_S = POLL_INTERVAL_S / SLICE_COUNT
 
 Poll = Callable[[], bool]
 """Returns whether it is needed again."""
