@@ -26,14 +26,15 @@ def test_fleet_seed_replays_exactly():
 
 
 class CommitQueueProxy:
-    def __init__(self, commits):
-        self._commits = commits
+    def __init__(self, commits, guard):
+        self._commits, self._guard = commits, guard
 
     def __getattr__(self, name):
         return getattr(self._commits, name)
 
-    def has_uncommitted_change(self, _key):
-        return False
+    def has_uncommitted_change(self, key):
+        """Otherwise the renewal of a purged row would stall the resize before any other check."""
+        return self._guard.is_moving(key) and self._commits.has_uncommitted_change(key)
 
 
 def ignore_commits_in_flight(monkeypatch):
@@ -42,13 +43,13 @@ def ignore_commits_in_flight(monkeypatch):
 
     def initialize_with_proxy(retention, *arguments, **options):
         initialize(retention, *arguments, **options)
-        retention._commits = CommitQueueProxy(retention._commits)
+        retention._commits = CommitQueueProxy(retention._commits, retention._guard)
 
     monkeypatch.setattr(Retention, "__init__", initialize_with_proxy)
 
 
 def expire_during_resizes(monkeypatch):
-    monkeypatch.setattr(SlotGuard, "is_moving", lambda _: False)
+    monkeypatch.setattr(SlotGuard, "is_moving", lambda *_: False)
 
 
 def ignore_stored_call_ids(monkeypatch):

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from plas.gateway.identifiers import generate_call_id
 from plas.protocol import calls
-from plas.protocol.moves import ExportProgram, ImportProgram, Move, PurgeProgram
+from plas.protocol.moves import ExportProgram, ImportProgram, Move, ProgramPage, PurgeProgram
 from plas.protocol.routing import build_program_key
 from plas.protocol.slots import CellEntry, Resize, build_initial_map, plan_assignment
 from plas.scheduler.core.retention import EXPIRY_BATCH_SIZE
@@ -158,3 +158,21 @@ def test_retention_continues_in_the_slots_that_a_resize_does_not_move(harness):
     move = Move(moving_keys[0], 1, 1, (0, 0), (1, 0))
     assert len(send_request(harness, ExportProgram(-1, 0, move, 0, False)).results) == 1
     assert send_request(harness, PurgeProgram(-2, 0, move)).status == "done"
+
+
+def test_moved_program_is_deleted_only_after_the_purge_of_its_source(build_harness):
+    initial_map, cells = build_initial_map([CellEntry(1)]), {0: CellEntry(1), 1: CellEntry(1)}
+    source = plan_assignment(initial_map.assignment, {(1, 0): 1.0})
+    resize = Resize(1, source, cells, initial_map.assignment, 1.0)
+    harness = build_harness()
+    harness.submit("c0")
+    harness.host.complete_next()
+    fail_over_with_map(harness, replace(initial_map, version=1, cells=cells, resize=resize))
+    harness.host.attach()
+    advance_with_retention(harness, 2 * RETENTION_S)
+    assert harness.get_call("c0").status == "completed"
+    [reply] = harness.send(calls.DeleteProgram)
+    assert reply.move.purges_source
+    send_request(harness, ImportProgram(-1, 0, reply.move, ProgramPage(0, 0, "absent")))
+    advance_with_retention(harness, 2)
+    assert harness.send(calls.GetCall, "c0")[0].code == "program_deleted"

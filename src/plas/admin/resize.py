@@ -13,7 +13,7 @@ from typing import Protocol, TypeVar
 
 from msgspec.structs import replace
 
-from plas.gateway.moves import move_program, purge_source
+from plas.gateway.moves import move_program
 from plas.protocol.calls import AnyReply, GetStats, GetUsage, MergeUsage, ShardStats, ShardUsage
 from plas.protocol.engines import EngineSpec
 from plas.protocol.moves import (
@@ -256,9 +256,10 @@ class Coordinator:
             is_complete = True
             for key in keys:
                 target = slot_map.locate_key(key)
-                move = Move(key, resize.resize_id, slot_map.version, source, target)
-                outcome = await move_program(self._fleet.fetch, move, self._remaining_wait_s <= 0)
-                reply = await purge_source(self._fleet.fetch, move, outcome)
+                move = Move(
+                    key, resize.resize_id, slot_map.version, source, target, purges_source=True
+                )
+                reply = await move_program(self._fleet.fetch, move, self._remaining_wait_s <= 0)
                 is_complete &= _is_done(reply)
                 self.moved_count += _is_done(reply)
             return is_complete

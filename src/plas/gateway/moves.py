@@ -22,7 +22,7 @@ Fetch = Callable[[int, ResizeRequest], Awaitable[AnyReply]]
 async def move_program(fetch: Fetch, move: Move, defers_calls: bool = False) -> MoveOutcome:
     """Copy the program page by page."""
     (source_cell, source_shard), (target_cell, target_shard) = move.source, move.target
-    outcome = MoveOutcome(0, "incomplete")
+    outcome, is_stored = MoveOutcome(0, "incomplete"), False
     while outcome.status in ("incomplete", "other_program", "aliased", "retried"):
         if outcome.status in ("aliased", "retried"):
             is_aliased, first_key = outcome.status == "aliased", outcome.key
@@ -40,18 +40,17 @@ async def move_program(fetch: Fetch, move: Move, defers_calls: bool = False) -> 
             reply = await fetch(target_cell, ImportProgram(0, target_shard, move, reply))
         assert isinstance(reply, MoveOutcome)
         outcome = reply
-        if move.precedes_deletion and is_stored:
-            outcome = await purge_source(fetch, move, outcome)
-            if outcome.status == "done":  # The next page tells the target that no copy is left.
-                outcome = MoveOutcome(0, "incomplete")
+    if move.purges_source and is_stored and outcome.status == "done":
+        return await _purge_source(fetch, move, outcome.commit_number)
     return outcome
 
 
-async def purge_source(fetch: Fetch, move: Move, outcome: MoveOutcome) -> MoveOutcome:
-    """Delete the source's copy if `outcome`, which is that of the move, is `done`."""
-    if outcome.status != "done":
-        return outcome
-    cell, shard = move.source
-    reply = await fetch(cell, PurgeProgram(0, shard, move, outcome.commit_number))
+async def _purge_source(fetch: Fetch, move: Move, import_number: int) -> MoveOutcome:
+    """Delete the source's copy, and tell the target that none is left."""
+    (source_cell, source_shard), (target_cell, target_shard) = move.source, move.target
+    reply = await fetch(source_cell, PurgeProgram(0, source_shard, move, import_number))
+    if isinstance(reply, MoveOutcome) and reply.status == "done":
+        page = ProgramPage(0, 0, "absent")
+        reply = await fetch(target_cell, ImportProgram(0, target_shard, move, page))
     assert isinstance(reply, MoveOutcome)
     return reply

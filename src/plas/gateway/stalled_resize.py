@@ -8,7 +8,7 @@ from contextlib import suppress
 from functools import partial
 
 from plas.gateway.http.exchange import HttpError
-from plas.gateway.moves import move_program, purge_source
+from plas.gateway.moves import move_program
 from plas.gateway.owners import Owners
 from plas.protocol.moves import ListPrograms, Move, ProgramKeys
 from plas.protocol.slots import ShardAddress, SlotMap
@@ -40,9 +40,10 @@ async def _move_stored_programs(
     async def move_programs(keys: list[str]) -> None:
         with suppress(HttpError):
             for key in keys:
-                move = Move(key, resize_id, slot_map.version, source, slot_map.locate_key(key))
+                target = slot_map.locate_key(key)
+                move = Move(key, resize_id, slot_map.version, source, target, purges_source=True)
                 if owners.slot_map is slot_map:
-                    await purge_source(fetch, move, await move_program(fetch, move))
+                    await move_program(fetch, move)
 
     after_key: str | None = ""
     while after_key is not None and owners.slot_map is slot_map:

@@ -30,8 +30,8 @@ class Move(msgspec.Struct, array_like=True, frozen=True):
     retry_key: bytes = b""
     is_retry: bool = False
     """If a `Submit` with these would claim a call of the source, that program moves instead."""
-    precedes_deletion: bool = False
-    """The source's copy is purged too, so that the deletion leaves no text."""
+    purges_source: bool = False
+    """The source's copy is then deleted. Only after that can the target delete the program."""
 
 
 class Redirect(Message):

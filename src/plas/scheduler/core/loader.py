@@ -39,6 +39,8 @@ from plas.store.interface import (
 MAX_LOOKUPS_PER_READ = 256
 
 _LOADABLE_STATUSES = (ProgramStatus.DORMANT, *TOMBSTONE_STATUSES)
+_DELETION_TYPES = (DeleteProgram, DeleteCall)
+"""During a resize, these wait for the purge of the source's copy."""
 
 QueuedRequest = tuple[int, ProgramRequest, tuple[bytes, ...]]
 """A peer, its request, and the call keys to look up before the request is served."""
@@ -90,7 +92,7 @@ class ProgramLoader:
             self.loading[key].append((peer, request, list_call_keys(key, request)))
         elif type(request) is Unsubscribe:  # It can wait for another program's call.
             self._unsubscribe(peer, request, now)
-        elif program is not None and not is_indexed:
+        elif program is not None and not is_indexed and type(request) not in _DELETION_TYPES:
             self._serve_request(peer, request, program, now)
         else:
             queued = (peer, request, list_call_keys(key, request))
@@ -199,7 +201,7 @@ class ProgramLoader:
                     is_live=is_live,
                     is_present=is_present,
                     submit=submit,
-                    is_deletion=isinstance(request, DeleteProgram | DeleteCall),
+                    is_deletion=type(request) in _DELETION_TYPES,
                 )
             ):
                 self._commits.add_reply(peer, redirect)

@@ -78,9 +78,9 @@ class Retention:
         if guard and self._exporter and guard.is_stale(key):
             # A tombstone would replace the other shard's program at its import.
             self._exporter.drop_program(key, ReadResult([row]))
-        elif guard and guard.is_moving(key) and (is_tombstone or not guard.owns_slot(key)):
-            # An exported row must not change, and an imported one must not vanish. Writing it again
-            # restarts its period, as its import does, and lets the next read reach later rows.
+        elif guard and (guard.is_moving(key) if is_tombstone else not guard.has_only_copy(key)):
+            # An exported row must not change, and a late page must not replace a tombstone. Writing
+            # the row again restarts its period, as an import does, and lets reads reach later rows.
             self._commits.get_moved_rows().programs[key] = row.status, row.state
         elif is_tombstone:
             self._expire_tombstone(row)
@@ -101,7 +101,7 @@ class Retention:
         candidates = (
             program
             for program in self._programs.idle.values()
-            if not program.abandonments and (guard is None or guard.owns_slot(program.key))
+            if not program.abandonments and (guard is None or guard.has_only_copy(program.key))
         )
         for program in list(islice(candidates, EXPIRY_BATCH_SIZE)):
             assert program.active_uptime_s is not None

@@ -47,6 +47,14 @@ class SlotGuard:
         slot = slot_map.compute_key_slot(key)
         return slot_map.get_source().get_shard(slot) != slot_map.assignment.get_shard(slot)
 
+    def has_only_copy(self, key: str) -> bool:
+        """Return whether the shard owns `key`, and knows that no other shard still has it."""
+        resize = self.slot_maps.current.resize
+        is_shared = (
+            resize and self.is_moving(key) and (resize.resize_id, key) not in self._absent_keys
+        )
+        return self.owns_slot(key) and not is_shared
+
     def accepts_move(self, move: Move) -> bool:
         """A recovery can have cancelled a move from before the store's minimum version."""
         slot_map = self.slot_maps.current
