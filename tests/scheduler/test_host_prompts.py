@@ -10,7 +10,6 @@ from plas.engine.host.prompt_cache import PromptCache
 from plas.protocol import calls
 from plas.protocol.calls import PromptPart
 from plas.protocol.engines import Dispatch, DropPrompts
-from plas.scheduler.core import prompt_cache
 from tests.scheduler.shard_harness import build_finished
 from tests.scheduler.test_volatile_prompts import WAIT, list_contents, supply_prompt
 
@@ -45,9 +44,9 @@ def receive_prompt(harness, cache, dispatch, replies, expected_texts):
 
 
 @pytest.mark.parametrize("seed", range(30))
-def test_each_attempt_gets_its_whole_prompt_under_moves_and_evictions(harness, monkeypatch, seed):
+def test_each_attempt_gets_its_whole_prompt_under_moves_and_evictions(harness, seed):
     rng = random.Random(seed)
-    monkeypatch.setattr(prompt_cache, "MAX_CACHED_BYTES", rng.choice([0, 2000, 1 << 20]))
+    harness.shard.prompt_cache.set_limit(rng.choice([0, 2000, 1 << 20]))
     harness.add_host(is_server=True)
     caches = {host: PromptCache(rng.choice([1, 8000, 1 << 20])) for host in harness.hosts.values()}
     prompts = {"volatile": {}, "durable": {}}

@@ -6,7 +6,7 @@ import pytest
 from plas.protocol import calls
 from plas.protocol.calls import PromptPart, Wait
 from plas.protocol.engines import Abort, Dispatch
-from plas.scheduler.core import commits, prompt_cache
+from plas.scheduler.core import commits
 from plas.scheduler.core.abandoned import RETRY_WINDOW_S
 from plas.scheduler.core.prompt_cache import ENTRY_OVERHEAD_BYTES
 from plas.scheduler.core.volatile_prompts import SUPPLY_TIMEOUT_S
@@ -146,8 +146,8 @@ def test_timeout_of_an_abandoned_call_counts_from_its_abandonment(harness):
 
 
 @pytest.mark.parametrize("cache_bytes", [0, 2 * ENTRY_OVERHEAD_BYTES + 100])
-def test_cache_is_bounded_and_an_evicted_prompt_is_supplied(harness, monkeypatch, cache_bytes):
-    monkeypatch.setattr(prompt_cache, "MAX_CACHED_BYTES", cache_bytes)
+def test_cache_is_bounded_and_an_evicted_prompt_is_supplied(harness, cache_bytes):
+    harness.shard.prompt_cache.set_limit(cache_bytes)
     for index in range(3):
         replies = submit(harness, f"c{index}", base_key=index and b"c%d" % (index - 1))
         assert harness.shard.prompt_cache.cached_bytes <= cache_bytes

@@ -52,8 +52,8 @@ class Limits(Settings, frozen=True):
     active_programs_per_engine: PositiveInt = 640
     """The slots for programs with an open call, which set the proved progress bound. A program
     takes one, or several for a context above 36,000 tokens."""
-    host_prompt_bytes: PositiveInt = 2 << 30
-    """Of the prompts that an engine host keeps, so that it receives only a call's new messages."""
+    prompt_cache_bytes: PositiveInt = 2 << 30
+    """Of the prompts that each scheduler and each engine host keeps for real servers."""
 
 
 class TenantSettings(Settings, frozen=True):

@@ -78,12 +78,15 @@ class ServerFleetScenario(FleetScenario):
             self.counts["supplied_prompt"] += 1
             supply_prompt(*arguments)
 
-        cache_bytes = self.rng.choice([0, 30_000, prompt_cache.MAX_CACHED_BYTES])
+        cache_bytes = self.rng.choice([0, 30_000, 128 << 20])
+        set_limit = prompt_cache.PromptCache.set_limit
         host_cache_bytes = self.simulation.create_rng("host cache").choice([1, 50_000, 1 << 30])
         replacements = {
             "plas.bench.standalone.server.KvEventPublisher": lambda: Mock(endpoint="tcp://x:1"),
             "plas.engine.adapter.enrolment.receive_kv_events": lambda *_: asyncio.sleep(0),
-            f"{prompt_cache.__name__}.MAX_CACHED_BYTES": cache_bytes,
+            f"{prompt_cache.__name__}.PromptCache.set_limit": (
+                lambda cache, _: set_limit(cache, cache_bytes)
+            ),
             "plas.engine.host.server.PromptCache": lambda _: PromptCache(host_cache_bytes),
             f"{volatile_prompts.__name__}.VolatilePrompts.supply_prompt": count_supply,
         }

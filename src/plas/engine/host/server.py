@@ -63,7 +63,7 @@ class EngineHost:
         self._initial_shard_count = config.get_shard_count(cell) or 1
         self._cell = cell
         self.is_draining = False
-        self.prompts = PromptCache(config.limits.host_prompt_bytes)
+        self.prompts = PromptCache(config.limits.prompt_cache_bytes)
         self.clock = ModelClock(config.time_scale)
         self._alarm = Alarm(self.clock, self._advance_groups, FLUSH_INTERVAL_S)
         self.polls = PollTimer(lambda: self._advance_groups(self.clock.get_time()))

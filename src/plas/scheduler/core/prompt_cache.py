@@ -8,7 +8,6 @@ import msgspec
 from plas.protocol.calls import PromptPart
 from plas.scheduler.core.state import OpenCall, Program
 
-MAX_CACHED_BYTES = 128 << 20
 ENTRY_OVERHEAD_BYTES = 256
 
 
@@ -26,10 +25,15 @@ class _ProgramEntries(msgspec.Struct, gc=False):
 class PromptCache:
     """Evicts whole programs, because a prompt is of little use without its first part."""
 
-    def __init__(self) -> None:
+    def __init__(self, max_bytes: int) -> None:
         self._programs: OrderedDict[str, _ProgramEntries] = OrderedDict()
         """By program key. The least recently used is first."""
         self.cached_bytes = 0
+        self.set_limit(max_bytes)
+
+    def set_limit(self, max_bytes: int) -> None:
+        self._max_bytes = max_bytes
+        self._evict_programs()
 
     def add_content(self, call: OpenCall, content: bytes) -> None:
         """Cache the `Submit.content` of `call`, unless an output from the store precedes it."""
@@ -70,7 +74,10 @@ class PromptCache:
         entries.by_call_id[call.record.call_id] = entry
         entries.size_bytes += added_bytes
         self.cached_bytes += added_bytes
-        while self.cached_bytes > MAX_CACHED_BYTES:
+        self._evict_programs()
+
+    def _evict_programs(self) -> None:
+        while self.cached_bytes > self._max_bytes:
             self.cached_bytes -= self._programs.popitem(last=False)[1].size_bytes
 
 

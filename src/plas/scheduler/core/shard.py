@@ -155,7 +155,7 @@ class Shard:
             is_takeover=self.epoch > 1,
         )
         self.waiters = Waiters(commits, abandoned)
-        self.prompt_cache = prompt_cache = PromptCache()
+        self.prompt_cache = prompt_cache = PromptCache(self.limits.prompt_cache_bytes)
         self.volatile_prompts = VolatilePrompts(commits, prompt_cache, abandoned, time_scale)
         host_prompts = HostPrompts(commits, self.hosts, prompt_cache, self.volatile_prompts)
         self.call_index = CallIndex(commits)

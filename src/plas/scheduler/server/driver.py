@@ -166,7 +166,8 @@ class SchedulerServer:
                 removed_share = removed_counts[self._cell, index] / total_count
                 shard.pools.min_token_share = removed_share
                 shard.apply_model_table(slot_map.model_table, self.read_clock())
-                shard.set_limits(self._config.limits)
+                shard.set_limits(limits := self._config.limits)
+                shard.prompt_cache.set_limit(limits.prompt_cache_bytes // len(self.shards))
                 shard.set_tenants(self._config.tenants, shard_share, self.read_clock())
 
     @contextmanager
