@@ -81,6 +81,25 @@ def test_fitted_cost_model_predicts_the_server(is_streaming, speed, cost_model):
     assert predict_durations_s(run.engine.spec) == pytest.approx(expected, rel=0.15)
 
 
+def test_long_outputs_count_as_context_and_not_as_slowness(is_streaming):
+    run, rng = Run(is_streaming), random.Random(1)
+    for _ in range(40):
+        run.dispatch_call(rng.randint(1000, 8000), rng.choice([100, 300, 20_000, 32_000]))
+        run.advance_time(rng.expovariate(0.08))
+    assert run.engine.spec.speed == pytest.approx(1.0, rel=0.1)
+
+
+def test_long_prefills_of_a_slow_server_do_not_count_as_steps(is_streaming):
+    run, rng = Run(is_streaming, speed=0.2), random.Random(1)
+    step_times_s = []
+    for _ in range(100):
+        run.dispatch_call(rng.randint(1000, 200_000), rng.randint(50, 1500))
+        run.advance_time(rng.expovariate(0.03))
+        step_times_s.append(predict_durations_s(run.engine.spec)[0])
+    expected_s = predict_durations_s(run.true_spec)[0]
+    assert step_times_s[30:] == pytest.approx([expected_s] * 70, rel=0.25)
+
+
 def test_slow_server_is_measured_in_its_first_call_and_the_measurement_expires(is_streaming):
     run = Run(is_streaming, speed=0.05)
     run.dispatch_call(100, 20)

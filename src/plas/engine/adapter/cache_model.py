@@ -54,6 +54,8 @@ class CacheModel:
 
         It is the median of the latest tenants' ratios, so that one tenant's prompts cannot set it.
         """
+        self.output_tokens = 0
+        """Those of the open requests, which the caller counts."""
         self.tiers = TierLearner()
         self._ratios_by_tenant: dict[str, float] = {}
         self._blocks = BlockTracker()
@@ -99,7 +101,7 @@ class CacheModel:
         node = self._cache.pin(dispatch.prompt, dispatch.prompt_tokens, owner)
         self._context_tokens += dispatch.prompt_tokens
         self._evicted.pop(owner, None)
-        self._evict_excess(int(self._cache_tokens / self.token_ratio))
+        self._evict_excess(int((self._cache_tokens - self.output_tokens) / self.token_ratio))
         return node
 
     def record_prefill(self, node: Node) -> None:

@@ -30,6 +30,7 @@ PREFILL_MARGIN = 4.0
 """A prefill can take this many times its predicted duration before it counts as a wait."""
 SGLANG_REPORT_STEP_COUNT = 15
 """By default, SGLang updates its load report only after this many decode steps."""
+OUTPUT_UPDATE_INTERVAL_S = 2.0
 MAX_LOAD_SHARE = 0.05
 """The duration of a request calibrates the cost model only if a load takes less of it."""
 
@@ -61,6 +62,8 @@ class OpenRequest(msgspec.Struct, eq=False):
     prefilled_share: float = 0.0
     first_step: float | None = None
     """The predicted count of the server's decode steps at the first token, or None before it."""
+    output_tokens: int = 0
+    """A recent count or prediction."""
     confirmed_at: float = -math.inf
     """The latest time at which the server's metrics showed tokens and counted this request."""
 
@@ -90,11 +93,12 @@ class OpenRequests:
         """The latest time at which the server has reported its load."""
         self.reported_running_count: int | None = None
         """The result of the latest poll, or None if that has failed."""
-        self.prompt_tokens = 0
+        self._context_tokens = 0
+        """The sum of the requests' `prompt_tokens` and `output_tokens`."""
         self.total_prefill_s = 0.0
         """The predicted time of all prefills that the server has completed."""
-        self._decoding_prompt_tokens = 0
-        self._step_count = self._updated_at = 0.0
+        self._decoding_tokens = 0
+        self._step_count = self._updated_at = self._next_output_update_at = 0.0
         self._predicted: list[OpenRequest] = []
         """The opaque part of `prefilling`, in the order of `first_token_at`."""
         self._last_sent: OpenRequest | None = None
@@ -139,7 +143,7 @@ class OpenRequests:
             request.first_token_at = started_at + self.predict_prefill_s(request)
             insort(self._predicted, request, key=attrgetter("first_token_at"))
         self.by_attempt[dispatch.attempt_id] = self.prefilling[dispatch.attempt_id] = request
-        self.prompt_tokens += prompt_tokens
+        self._context_tokens += prompt_tokens
         self._last_sent = request
         if self._silence_started_at is None:
             self._silence_started_at = now
@@ -204,6 +208,9 @@ class OpenRequests:
             self._integrate_load(request.first_token_at)
             self._start_decoding(request)
         self._integrate_load(now)
+        if now >= self._next_output_update_at:
+            self._next_output_update_at = now + OUTPUT_UPDATE_INTERVAL_S * self._time_scale
+            self._update_outputs()
 
     def get_progress(self, request: OpenRequest) -> tuple[int, float]:
         """Return the output tokens of a decoding request, and the time at which it had them."""
@@ -230,11 +237,13 @@ class OpenRequests:
         dispatch = request.attempt.dispatch
         self.update_predictions(now)
         del self.by_attempt[dispatch.attempt_id]
+        context_tokens = request.prompt_tokens + request.output_tokens
         if self.prefilling.pop(dispatch.attempt_id, None) is None:
-            self._decoding_prompt_tokens -= request.prompt_tokens
+            self._decoding_tokens -= context_tokens
         elif request.is_opaque:
             self._predicted.remove(request)
-        self.prompt_tokens -= request.prompt_tokens
+        self._context_tokens -= context_tokens
+        self.cache.output_tokens -= request.output_tokens
         self.cache.unpin_prompt(dispatch, request.node, output_segment, now)
         if self.by_attempt:
             self._concurrent_at = now
@@ -337,7 +346,7 @@ class OpenRequests:
     def predict_decode_step_s(self) -> float:
         """Return the duration of a step that decodes all open requests and prefills nothing."""
         model = self.calibration.timing_model
-        decode_ps = model.compute_decode_ps(self.prompt_tokens, 1, len(self.by_attempt))
+        decode_ps = model.compute_decode_ps(self._context_tokens, 1, len(self.by_attempt))
         return model.step_overhead_s + decode_ps / PS_PER_S
 
     def predict_prefill_s(self, request: OpenRequest) -> float:
@@ -351,12 +360,25 @@ class OpenRequests:
         decode_s = step_count * self.predict_decode_step_s()
         return PREFILL_MARGIN * (self.predict_prefill_s(request) + decode_s)
 
+    def _update_outputs(self) -> None:
+        """Add the outputs so far to the contexts. One can grow to many times its prompt."""
+        new_tokens = 0
+        for request in self.by_attempt.values():
+            if request.first_step is not None:
+                max_tokens = request.attempt.count_max_output_tokens()
+                output_tokens = min(self.get_progress(request)[0], max_tokens)
+                new_tokens += output_tokens - request.output_tokens
+                request.output_tokens = output_tokens
+        self._context_tokens += new_tokens
+        self._decoding_tokens += new_tokens
+        self.cache.output_tokens += new_tokens
+
     def _integrate_load(self, now: float) -> None:
         if (duration_s := now - self._updated_at) <= 0:
             return
         self._updated_at = now
         self.calibration.sequence_s += duration_s * self.count_decoding()
-        self.calibration.context_token_s += duration_s * self._decoding_prompt_tokens
+        self.calibration.context_token_s += duration_s * self._decoding_tokens
         if self.by_attempt and not self.prefilling:  # A prefill takes few steps, and long ones.
             self._step_count += duration_s / self.predict_decode_step_s()
 
@@ -372,7 +394,7 @@ class OpenRequests:
                 new_tokens=new_tokens,
                 output_tokens=output_tokens,
                 batch_size=self.count_decoding(),
-                batch_tokens=self.prompt_tokens - request.prompt_tokens,
+                batch_tokens=self._context_tokens - request.prompt_tokens,
                 duration_s=now - request.sent_at,
                 now=now,
             )
@@ -426,7 +448,7 @@ class OpenRequests:
         if request.is_opaque:
             self._predicted.remove(request)
         self.total_prefill_s += self.predict_prefill_s(request)
-        self._decoding_prompt_tokens += request.prompt_tokens
+        self._decoding_tokens += request.prompt_tokens
         self._record_prefill(request, 1.0)
         self.cache.record_prefill(request.node)
         request.first_step = self._step_count
