@@ -11,7 +11,7 @@ from plas.policy.interface import Rejection
 from plas.policy.slots import RETRY_AFTER_S, ActiveSlots
 from plas.policy.tenants import Tenants
 
-MAX_QUEUE_LOAD = 0.02
+MAX_QUEUE_LOAD = 0.05
 """The share of the engines' time that promotions of waiting batch calls may take. It falls to 0 as
 the interactive queue load rises to `MIN_QUEUE_LOAD`."""
 FREE_BACKLOG_RATIO = 4

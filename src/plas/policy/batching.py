@@ -23,8 +23,6 @@ EXCESS_LEVEL = 1024
 BATCH_LEVEL = 2048
 FIRST_LEVELS = {BACKGROUND: BACKGROUND_LEVEL, EXCESS: EXCESS_LEVEL, BATCH: BATCH_LEVEL}
 
-EXCESS_SLOWDOWN = 3.6
-"""The prefills of excess requests may lengthen a step to this multiple of its overhead."""
 PROMOTION_QUANTUM_TOKENS = 64
 """A promoted request keeps `PROMOTED_LEVEL` for this many output tokens."""
 SLACK_HORIZON_STEPS = 80
@@ -74,7 +72,8 @@ class Request(msgspec.Struct, Generic[HandleT], gc=False, eq=False):
     prefill_token_s: float
     """The time to prefill one token at the end of the prompt."""
     priority: Priority
-    step_overhead_s: float
+    allowed_step_s: float
+    """Its prefill may lengthen a step to this, whatever the foreground requests need."""
     level: int = 0
     """A lower level runs first and preempts. Requests of one level run in order of arrival."""
 
@@ -98,7 +97,7 @@ def create_request(
         prefill_tokens=prompt_tokens,
         prefill_token_s=cost_model.compute_prefill_ps(prompt_tokens, 1) / PS_PER_S,
         priority=priority,
-        step_overhead_s=cost_model.step_overhead_s,
+        allowed_step_s=priority.step_ratio * cost_model.step_overhead_s,
     )
     request.level = compute_level(request, attained_service_us, 0)
     return request
@@ -165,8 +164,7 @@ def plan_prefill(
             foreground = [r for r in foreground if r.prefill_tokens < SHORT_PREFILL_TOKENS]
         ratio = FOREGROUND_PREFILL_RATIO * min(decode_step_s / shortest.token_interval_s, 1)
         return foreground, max(spare_s, ratio * decode_step_s)
-    if any(request.priority.deferred_class is EXCESS for request in prefilling):
-        spare_s = max(spare_s, EXCESS_SLOWDOWN * first.step_overhead_s - decode_step_s)
+    spare_s = max(spare_s, max(request.allowed_step_s for request in prefilling) - decode_step_s)
     if first.level == PROMOTED_LEVEL:
         return prefilling, max(spare_s, PROMOTED_PREFILL_RATIO * decode_step_s)
     return prefilling, spare_s

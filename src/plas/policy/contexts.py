@@ -9,7 +9,7 @@ from plas.policy.engines import EngineLoad, EnginePool
 from plas.policy.tenants import Tenant
 from plas.policy.views import OpenCall, PoolMember, Program
 from plas.protocol.engines import Finished
-from plas.protocol.priority import PriorityClass
+from plas.protocol.priority import SPARE_CLASSES, PriorityClass
 from plas.protocol.segments import SEGMENT_BYTES
 
 MAX_BRANCH_COUNT = 128
@@ -225,6 +225,8 @@ class ContextTracker:
             if report is not None and not call.parent_tokens:
                 # What it has found in the cache belongs to other programs too.
                 shared_tokens = min(max(report.cached_tokens, report.shared_tokens), binding.tokens)
+                if binding.priority_class in SPARE_CLASSES:
+                    shared_tokens = binding.tokens  # Most of these programs make no further call.
                 binding.tokens -= shared_tokens
                 load.add_tokens(-shared_tokens, binding.priority_class)
             binding.expires_at = now + self.idle_grace_s

@@ -214,7 +214,7 @@ class PlasPolicy:
         key = self._placement.compute_queue_key(call, priority, now)
         if priority_class in SPARE_CLASSES:
             # A young program goes on while its context is cached, as it would in the foreground.
-            is_cached = cached is not None and self._monitor.is_young(state)
+            is_cached = cached and priority_class is EXCESS and self._monitor.is_young(state)
             key = -math.inf if is_cached else call.program.attained_service_us
         self._queue_call(call, priority_class, key)
         if has_timed_out:
@@ -312,6 +312,7 @@ class PlasPolicy:
             parameters, self._pool, self._prefixes, settings.promotion_threshold_s
         )
         self._monitor.set_parameters(parameters, placement_type.has_store)
+        self._spare_placement.set_parameters(parameters, placement_type.has_store)
 
     def _build_costs(self) -> PromotionCosts:
         specs = [load.spec for load in self._pool.loads] or [ASSUMED_SPEC]
@@ -370,9 +371,9 @@ class PlasPolicy:
         monitor, state = self._monitor, get_program_state(call.member)
         weight = state.tenant.relative_weight
         if state.is_batch:
-            return Priority(deferred_class=BATCH, weight=weight)
+            return self._spare_placement.build_priority(BATCH, weight)
         if monitor.shares.is_above_share(state.tenant, monitor.is_young(state)):
-            return Priority(deferred_class=EXCESS, weight=weight)
+            return self._spare_placement.build_priority(EXCESS, weight)
         target, scale_us = monitor.slowdown_target, monitor.get_scale_us(state)
         if self._placement.has_store:  # All calls are then ordered by deadline.
             branch_times = state.get_branch_times(call)

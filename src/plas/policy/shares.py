@@ -14,6 +14,9 @@ YOUNG_LOAD = 0.6
 """The share of the engines' time that young calls can take. Steps then take 2.5 times as long."""
 BURST_S = 2.0
 """A tenant floods once its backlog in the fluid queue exceeds this much of the engines' time."""
+MIN_PROGRAM_COUNT = 8
+"""A flood has this many new programs per minute. Fewer, however large, soon lose their priority."""
+UPDATE_INTERVAL_S = 0.4
 
 
 class TenantShares:
@@ -30,7 +33,7 @@ class TenantShares:
         """Add an arriving call's expected service, or the error of that estimate at its end."""
         backlog_us = self._backlogs_us.get(tenant, 0.0) + service_us
         self._backlogs_us[tenant] = backlog_us
-        if backlog_us > self._get_burst_us():
+        if backlog_us > self._get_burst_us() and tenant.admitted_count >= MIN_PROGRAM_COUNT:
             tenant.is_flooding = True
 
     def is_above_share(self, tenant: Tenant, is_young: bool) -> bool:
@@ -55,6 +58,8 @@ class TenantShares:
         return False
 
     def update(self, now: float) -> None:
+        if now < self._drained_at + UPDATE_INTERVAL_S:
+            return
         self._drain_backlogs(now)
         self._claims = {}
         if self._tenants.has_weights:

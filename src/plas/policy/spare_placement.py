@@ -1,21 +1,32 @@
-"""Places excess and batch calls in the cache, slots and step time that other calls leave."""
+"""Places excess and batch calls in the cache, slots and step time that other calls leave.
+
+journal/spare-capacity.md has what each rule gains.
+"""
 
 import math
 
-from plas.policy.batching import EXCESS_SLOWDOWN, SLACK_HORIZON_STEPS
+from plas.policy.batching import SLACK_HORIZON_STEPS
 from plas.policy.call_queue import CallQueue
 from plas.policy.contexts import get_program_state
 from plas.policy.engines import EngineLoad, EnginePool
 from plas.policy.load_monitor import LoadMonitor
+from plas.policy.parameters import PlasParameters
 from plas.policy.prefix_index import PrefixIndex
 from plas.policy.views import OpenCall
-from plas.protocol.priority import BATCH, EXCESS, PriorityClass
+from plas.protocol.priority import BATCH, EXCESS, Priority, PriorityClass
 
 RESERVED_SLOT_SHARE = 1 / 16
 """This share of a real server's slots stays free, because a stream cannot be preempted."""
-RESTORE_WATERMARK = 0.66
-PAUSE_WATERMARK = 0.84
-"""The share of an engine's cache up to which it takes an uncached call, and a cached one."""
+BATCH_MARGIN = 0.27
+EXCESS_MARGIN = 1.42
+"""These calls may lengthen steps by this many overheads beyond `slowdown_target`."""
+MAX_WATERMARK = 1.0
+"""A program's first call can fill the cache. It is often the last, and has nothing to lose."""
+CACHED_CONTEXT_WEIGHT = 12
+"""A cached call can exceed `restore_watermark` by this multiple of its own share of the cache.
+Small contexts are thus paused first, and large ones seldom need a recompute."""
+STORE_HEADROOM = 0.1
+"""Over a store, these calls stay this far below `restore_watermark`."""
 
 
 class SparePlacement:
@@ -28,6 +39,14 @@ class SparePlacement:
         self._queue = queue
         self._monitor = monitor
         self._prefixes = prefixes
+        self.set_parameters(PlasParameters(), has_store=False)
+
+    def set_parameters(self, parameters: PlasParameters, has_store: bool) -> None:
+        self._parameters, self._has_store = parameters, has_store
+
+    def build_priority(self, priority_class: PriorityClass, weight: float) -> Priority:
+        step_ratio = self._get_step_ratio(priority_class)
+        return Priority(deferred_class=priority_class, weight=weight, step_ratio=step_ratio)
 
     def place_arrival(
         self, call: OpenCall, cached: EngineLoad | None, priority_class: PriorityClass
@@ -56,16 +75,30 @@ class SparePlacement:
             if load in matches:
                 cost_s -= load.compute_recompute_s(matches[load].token_count) / SLACK_HORIZON_STEPS
             if cost_s < best_cost_s and self._has_capacity(
-                call, load, priority_class, RESTORE_WATERMARK
+                call, load, priority_class, is_cached=False
             ):
                 best, best_cost_s = load, cost_s
         return best
 
     def _must_yield(self, priority_class: PriorityClass) -> bool:
-        queue = self._queue
-        return queue.has_unrestricted_calls() or (
-            priority_class is BATCH and queue.has_calls(EXCESS)
+        """Over a store, other calls wait for the cache that these calls hold."""
+        return (self._has_store and self._queue.has_unrestricted_calls()) or (
+            priority_class is BATCH and self._queue.has_calls(EXCESS)
         )
+
+    def _get_step_ratio(self, priority_class: PriorityClass) -> float:
+        margin = EXCESS_MARGIN if priority_class is EXCESS else BATCH_MARGIN
+        return self._parameters.slowdown_target + margin
+
+    def _compute_watermark(self, call: OpenCall, load: EngineLoad, is_cached: bool) -> float:
+        """Return the share of the cache that all contexts of `load` may take with `call`."""
+        restore_watermark = self._parameters.restore_watermark
+        if self._has_store:
+            return restore_watermark - STORE_HEADROOM
+        if not call.program.attained_service_us:
+            return MAX_WATERMARK
+        own_share = CACHED_CONTEXT_WEIGHT * call.prompt_tokens * load.token_share
+        return min(restore_watermark + own_share * is_cached, MAX_WATERMARK)
 
     def _can_return(
         self, call: OpenCall, load: EngineLoad | None, priority_class: PriorityClass
@@ -74,11 +107,11 @@ class SparePlacement:
             load is not None
             and not self._must_yield(priority_class)
             and self._pool.is_eligible(call, load)
-            and self._has_capacity(call, load, priority_class, PAUSE_WATERMARK)
+            and self._has_capacity(call, load, priority_class, is_cached=True)
         )
 
     def _has_capacity(
-        self, call: OpenCall, load: EngineLoad, priority_class: PriorityClass, watermark: float
+        self, call: OpenCall, load: EngineLoad, priority_class: PriorityClass, *, is_cached: bool
     ) -> bool:
         if load.is_reserved:
             return False
@@ -92,7 +125,7 @@ class SparePlacement:
         if call_count == load.other_call_count:
             return True
         tokens = load.context_tokens + load.spare_tokens + call.prompt_tokens
-        slowdown = EXCESS_SLOWDOWN if priority_class is EXCESS else self._monitor.slowdown_target
-        return tokens * load.token_share < watermark and (
-            not expects_others or load.compute_total_step_s() < slowdown * load.overhead_s
+        max_step_s = self._get_step_ratio(priority_class) * load.overhead_s
+        return tokens * load.token_share < self._compute_watermark(call, load, is_cached) and (
+            not expects_others or load.compute_total_step_s() < max_step_s
         )

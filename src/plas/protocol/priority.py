@@ -37,6 +37,8 @@ class Priority(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """The class of a call without a `slowdown_target`."""
     weight: float = 1.0
     """The tenant's weight relative to the others'. Attained service is divided by it."""
+    step_ratio: float = 0.0
+    """For `SPARE_CLASSES`: its prefill may lengthen a step to this multiple of the overhead."""
 
     def get_class(self) -> PriorityClass:
         return FOREGROUND if self.slowdown_target < math.inf else self.deferred_class

@@ -1,4 +1,4 @@
-"""Which attempts a server returns to its shard, for a faster engine or for a promoted call.
+"""Which attempts a server returns to its shard, for a faster engine or for a higher priority.
 
 A returned call repeats its request, so a client that has seen no output gets the same answer.
 """
@@ -10,7 +10,13 @@ from itertools import islice
 
 from plas.engine.adapter.attempt import Attempt
 from plas.engine.adapter.open_requests import OpenRequests
-from plas.policy.batching import PROMOTED_LEVEL, compute_return_time, is_long_stream
+from plas.policy.batching import (
+    BATCH_LEVEL,
+    EXCESS_LEVEL,
+    PROMOTED_LEVEL,
+    compute_return_time,
+    is_long_stream,
+)
 from plas.protocol.engines import ReturnCalls
 
 MAX_MOVED_ATTEMPT = 3
@@ -61,6 +67,33 @@ def select_preempted_attempts(
     if now - latest_request.sent_at < min(PREEMPTION_DELAY_S, threshold_s):
         return []
     return _select_victims(requests)
+
+
+def select_displaced_attempts(
+    requests: OpenRequests, attempt: Attempt, cache_tokens: int, now: float
+) -> list[Attempt]:
+    """Return the batch and excess attempts whose end lets `attempt` start, or none.
+
+    Those that were sent last lose the least work.
+    """
+    spare = [r for r in requests.by_attempt.values() if r.attempt.scheduling.level >= EXCESS_LEVEL]
+    if not spare:
+        return []
+    outputs = [0 if item.first_step is None else requests.get_progress(item)[0] for item in spare]
+    match = requests.cache.match_prompt(attempt.dispatch, now)
+    missing_tokens = requests.cache.count_pinned_tokens() + sum(outputs) - cache_tokens
+    missing_tokens += match.prompt_tokens - match.pinned_tokens
+    missing_slot_count = len(requests.by_attempt) + 1 - requests.slots.count
+    candidates = [item for item in zip(spare, outputs, strict=True) if _can_move(item[0].attempt)]
+    candidates.sort(key=lambda item: item[0].attempt.scheduling.level >= BATCH_LEVEL)
+    victims: list[Attempt] = []
+    while missing_tokens > 0 or len(victims) < missing_slot_count:
+        if not candidates:
+            return []
+        request, output_tokens = candidates.pop()
+        victims.append(request.attempt)
+        missing_tokens -= request.prompt_tokens + output_tokens
+    return victims
 
 
 def select_overdue_attempts(

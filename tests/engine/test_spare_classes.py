@@ -1,0 +1,75 @@
+"""Engines give batch and excess calls only what other calls leave."""
+
+import pytest
+
+from plas.protocol.engines import Finished
+from plas.protocol.priority import BATCH, EXCESS, Priority
+from plas.protocol.segments import pack_segment
+from tests.engine.driver import EngineDriver, compute_alone_s
+from tests.engine.server_harness import Harness
+
+FOREGROUND_PRIORITY = Priority(2.43, 0.0)
+EXCESS_PRIORITY = Priority(deferred_class=EXCESS, step_ratio=3.9)
+BATCH_PRIORITY = Priority(deferred_class=BATCH, step_ratio=2.7)
+LONG_PROGRAM_US = 60_000_000
+
+
+def test_calls_run_by_promotion_then_class_then_weighted_service():
+    driver = EngineDriver(max_num_seqs=1)
+    calls = [
+        (LONG_PROGRAM_US, Priority(overdue_in_s=5.0, deferred_class=BATCH)),
+        (LONG_PROGRAM_US, FOREGROUND_PRIORITY),
+        (LONG_PROGRAM_US, Priority(weight=100.0)),
+        (LONG_PROGRAM_US // 10, Priority()),
+        (0, EXCESS_PRIORITY),
+        (0, BATCH_PRIORITY),
+        (LONG_PROGRAM_US, BATCH_PRIORITY),
+    ]
+    attempt_ids = [
+        driver.submit(0, 1000, 20, service_us, priority=priority)
+        for service_us, priority in reversed(calls)
+    ]
+    driver.run()
+    assert sorted(attempt_ids, key=driver.finish_times.get) == attempt_ids[::-1]
+
+
+@pytest.mark.parametrize(("priority", "slowdown"), [(BATCH_PRIORITY, 2.7), (EXCESS_PRIORITY, 3.9)])
+def test_spare_prefills_lengthen_steps_up_to_the_limit_of_their_class(priority, slowdown):
+    driver = EngineDriver()
+    attempt_id = driver.submit(0, 500, 500, priority=FOREGROUND_PRIORITY)
+    for _ in range(250):
+        driver.submit(0.1, 4000, 1, priority=priority)
+    driver.run()
+    measured = driver.finish_times[attempt_id] / compute_alone_s(500, 0, 500)
+    assert measured == pytest.approx(slowdown, abs=0.15)
+
+
+def list_aborted_ids(harness):
+    return [item.attempt_id for item in harness.list_reports(Finished) if item.outcome == "aborted"]
+
+
+def test_foreground_call_takes_the_slot_of_the_latest_batch_request():
+    harness = Harness(max_num_seqs=3)
+    for attempt_id, priority in enumerate([BATCH_PRIORITY, BATCH_PRIORITY, EXCESS_PRIORITY], 1):
+        harness.dispatch_call(attempt_id, priority=priority, is_streaming=False)
+    harness.dispatch_call(4, priority=FOREGROUND_PRIORITY)
+    assert (sorted(harness.open_requests), list_aborted_ids(harness)) == ([1, 3, 4], [2])
+
+
+def test_foreground_call_takes_the_cache_of_batch_requests():
+    harness = Harness(max_num_seqs=8)
+    for attempt_id in range(1, 4):
+        prompt = pack_segment(attempt_id, 20_000)
+        harness.dispatch_call(attempt_id, prompt=prompt, priority=BATCH_PRIORITY)
+    harness.dispatch_call(4, prompt=pack_segment(4, 30_000), priority=FOREGROUND_PRIORITY)
+    assert list_aborted_ids(harness) == []
+    harness.dispatch_call(5, prompt=pack_segment(5, 40_000), priority=FOREGROUND_PRIORITY)
+    assert (sorted(harness.open_requests), list_aborted_ids(harness)) == ([1, 4, 5], [3, 2])
+
+
+def test_started_batch_stream_keeps_its_slot():
+    harness = Harness()
+    harness.dispatch_call(1, priority=BATCH_PRIORITY)
+    harness.generate_tokens(1, 5)
+    harness.dispatch_call(2, priority=FOREGROUND_PRIORITY)
+    assert (list(harness.open_requests), list_aborted_ids(harness)) == ([1], [])

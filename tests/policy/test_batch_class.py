@@ -1,0 +1,133 @@
+"""Batch programs get the capacity that interactive ones leave, and count against none of them."""
+
+import pytest
+
+from plas.protocol.priority import BATCH
+from plas.protocol.settings import Limits, TenantSettings
+from tests.policy.policy_harness import LONG_PROGRAM_US, THRESHOLD_S, PlasFleet
+
+
+def submit_batch_call(fleet, program_id, tokens, tenant="batch", service_us=0):
+    fleet.add_program(program_id, tenant, attained_service_us=service_us, is_batch=True)
+    return fleet.submit_call(program_id, tokens)
+
+
+def admit_batch_programs(fleet, tokens, tenant="batch"):
+    """Submit one-call programs until the policy rejects one, and return their calls."""
+    calls = []
+    while fleet.policy.check_admission(tenant, False, fleet.now, is_batch=True) is None:
+        fleet.policy.record_admission(tenant, False, is_batch=True)
+        calls.append(submit_batch_call(fleet, f"{tenant}-{len(calls)}", tokens, tenant))
+    return calls
+
+
+def list_bound(fleet, calls):
+    return [call for call in calls if call in fleet.bound_engines]
+
+
+def test_long_interactive_program_binds_although_batch_calls_fill_the_cache():
+    fleet = PlasFleet(1)
+    calls = [submit_batch_call(fleet, f"b{index}", 20_000) for index in range(10)]
+    assert 3 <= len(list_bound(fleet, calls)) <= 5
+    assert fleet.priorities[calls[0]].get_class() is BATCH
+    assert fleet.submit_call("long", 20_000, service_us=LONG_PROGRAM_US) in fleet.bound_engines
+
+
+def test_batch_call_waits_while_interactive_calls_fill_the_cache():
+    fleet = PlasFleet(1)
+    interactive_call = fleet.submit_call("interactive", 80_000)
+    call = submit_batch_call(fleet, "b", 30_000)
+    fleet.run_pass(1)
+    assert call not in fleet.bound_engines
+    fleet.finish_call(interactive_call)
+    fleet.remove_program(interactive_call.program)
+    fleet.run_pass(2)
+    assert call in fleet.bound_engines
+
+
+def test_waiting_batch_call_is_promoted_at_the_threshold():
+    fleet = PlasFleet(1)
+    fleet.submit_call("interactive", 80_000)
+    call = submit_batch_call(fleet, "b", 30_000)
+    fleet.run_pass(THRESHOLD_S - 1)
+    assert call not in fleet.bound_engines
+    fleet.run_pass(THRESHOLD_S)
+    assert fleet.priorities[call].overdue_in_s is not None
+
+
+def test_batch_calls_leave_the_queue_in_order_of_attained_service():
+    fleet = PlasFleet(1)
+    blocker = fleet.submit_call("interactive", 95_000)
+    calls = [submit_batch_call(fleet, f"b{us}", 10_000, service_us=us) for us in (300, 100, 200)]
+    fleet.finish_call(blocker)
+    fleet.remove_program(blocker.program)
+    fleet.run_pass(1)
+    assert list(fleet.bound_engines)[-3:] == [calls[1], calls[2], calls[0]]
+
+
+def test_batch_tenants_share_the_spare_capacity_by_weight():
+    fleet = PlasFleet(1)
+    fleet.policy.set_tenants({"heavy": TenantSettings(weight=3)})
+    blocker = fleet.submit_call("interactive", 99_000)
+    calls = {
+        tenant: [submit_batch_call(fleet, f"{tenant}{i}", 2000, tenant) for i in range(60)]
+        for tenant in ("light", "heavy")
+    }
+    fleet.finish_call(blocker)
+    fleet.remove_program(blocker.program)
+    fleet.run_pass(1)
+    light_count, heavy_count = (len(list_bound(fleet, calls[name])) for name in calls)
+    assert heavy_count / light_count == pytest.approx(3, rel=0.15)
+
+
+@pytest.mark.parametrize("tokens", [100, 30_000])
+def test_batch_programs_cause_no_rejection_and_no_demand(tokens):
+    def count_interactive_programs(has_batch):
+        fleet = PlasFleet(1, Limits(active_programs_per_engine=200))
+        assert not has_batch or admit_batch_programs(fleet, tokens)
+        fleet.run_pass(5)
+        engine_count, program_count = fleet.policy.get_desired_engine_count(), 0
+        while fleet.admit_program("t", False, fleet.now) is None:
+            fleet.submit_call(f"p{program_count}", tokens)
+            program_count += 1
+        return engine_count, program_count
+
+    assert count_interactive_programs(True) == count_interactive_programs(False)
+
+
+def test_interactive_backlog_stops_the_admission_of_batch_programs():
+    fleet = PlasFleet(1)
+    for index in range(30):
+        fleet.submit_call(f"p{index}", 30_000, service_us=LONG_PROGRAM_US)
+    fleet.run_pass(5)
+    assert fleet.policy.check_admission("batch", False, 5, is_batch=True).reason == "batch_capacity"
+
+
+@pytest.mark.parametrize("tokens", [100, 10_000])
+def test_one_batch_tenant_leaves_admission_open_to_another(tokens):
+    fleet = PlasFleet(1)
+    assert len(admit_batch_programs(fleet, tokens, "first")) > 5
+    assert admit_batch_programs(fleet, tokens, "second")
+
+
+def test_reservations_count_before_their_programs_arrive():
+    policy = PlasFleet(1, Limits(active_programs_per_engine=40)).policy
+    for _ in range(10):
+        assert policy.check_admission("batch", False, 0, is_batch=True) is None
+        policy.record_admission("batch", False, is_batch=True)
+    assert policy.check_admission("batch", False, 0, is_batch=True) is not None
+
+
+def test_published_bound_covers_the_slots_of_batch_programs():
+    fleet = PlasFleet(1)
+    bound_s = fleet.policy.get_worst_case_bound_s()
+    call_count = len(admit_batch_programs(fleet, 100))
+    assert fleet.policy.get_worst_case_bound_s() >= bound_s + 0.5 * call_count
+
+
+@pytest.mark.parametrize(("slot_count", "expected_count"), [(1, 1), (4, 3), (32, 30)])
+def test_batch_calls_leave_slots_of_a_real_server_free(slot_count, expected_count):
+    fleet = PlasFleet(0)
+    fleet.add_engine(0, max_num_seqs=slot_count, is_server=True, can_preempt=False)
+    calls = [submit_batch_call(fleet, f"b{index}", 100) for index in range(40)]
+    assert len(list_bound(fleet, calls)) == expected_count
