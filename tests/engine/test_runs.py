@@ -150,7 +150,9 @@ def test_answer_is_that_of_the_server_for_any_split(stream, cuts, merges, genera
     data, read_offsets = b"", []
     for piece in pieces:
         data += frame_chunks([piece])
-        read_offsets += [len(data) - size for size in generator.choice([[], [0], [0], [2], [0, 9]])]
+        read_offsets += [
+            len(data) - size for size in generator.choice([[], [0], [0], [2], [-1], [9]])
+        ]
     reader, reference = StreamReader(), StreamReader(is_polled=False)
     for read in split_sequence(data, [*read_offsets, *cuts]):
         has_ended = reader.read(read, is_wakeup=generator.randrange(10) == 9)
@@ -205,14 +207,31 @@ def test_run_is_previewed_only_once_a_client_reads_it():
     assert reader.assemble_previews() == {TEXT_CHANNEL: "abc"}
 
 
-@pytest.mark.parametrize(
-    ("old", "new"), [(b'"model": "m"', b'"error": "m"'), (b'n": null', b'n":"error"')]
-)
-def test_event_that_differs_outside_its_text_is_decoded(old, new):
+def test_error_in_place_of_another_field_is_decoded():
     reader = StreamReader()
     reader.read_events([build_event({"content": "a"}, 1)])
-    with pytest.raises(ServerError, match="error"):
-        reader.read_events([build_event({"content": "b"}, 2).replace(old, new)])
+    with pytest.raises(ServerError, match="error event"):
+        reader.read_events([build_event({"content": "b"}, 2).replace(b"model", b"error")])
+
+
+def test_finish_reason_of_the_length_of_null_is_decoded():
+    reader = StreamReader()
+    reader.read_events([build_event({"content": "a"}, 1)])
+    reader.read_events([build_event({"content": "b"}, 2, "ok")])
+    assert reader.request.attempt.output.completion.finish_reason == "ok"
+
+
+@pytest.mark.parametrize("is_wakeup", [False, True])
+def test_read_that_ends_inside_the_size_of_a_chunk_starts_no_run(is_wakeup):
+    reader = StreamReader()
+    events = [build_event({"content": token}, count) for count, token in enumerate("abcd", 1)]
+    reader.read_events(events[:1])
+    reader.read_events(events[1:2])
+    data = frame_chunks(events[2:])
+    reader.read(data[:1], is_wakeup)
+    reader.read(data[1:])
+    assert len(reader.harness.list_reports(Previews)) == 1
+    assert reader.assemble_previews() == {TEXT_CHANNEL: "abcd"}
 
 
 def test_removed_stream_delivers_its_unread_tokens():

@@ -31,6 +31,8 @@ def draw_deltas(seed):
         while offset < len(text):
             end = offset + generator.randint(1, 5)
             deltas.append((channel, offset, text[offset:end]))
+            if channel == TEXT_CHANNEL and generator.random() < 0.3:
+                deltas.append((REASONING_CHANNEL, end, TEXTS[REASONING_CHANNEL][end:]))
             offset = generator.randrange(end) if generator.random() < 0.1 else end
     return deltas
 
