@@ -6,6 +6,7 @@ from plas.bench.simulator.adversary import Case, Group, run_case, search_worst_c
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.shard import ShardSimulation
 from plas.bench.workload import WorkloadCall, WorkloadProgram, write_workload
+from plas.policy.deadlines import DeadlinePlacement
 from plas.policy.promotion import PromotionQueue
 from plas.protocol.settings import PolicySettings
 
@@ -48,6 +49,20 @@ def test_bound_holds_after_a_loss_of_engines(preset):
     groups = (Group(150, 60_000), Group(5, 250_000, fan_out=8), VICTIMS)
     waits = run_case(Case(groups, 2, preset, (1.4, 0.6), failure_times_s=(130.0,)))
     assert waits[0].wait_s > 240
+    assert all(wait.wait_s <= wait.bound_s for wait in waits)
+
+
+@pytest.mark.parametrize(
+    "groups",
+    [(Group(380, 60_000), VICTIMS), (Group(40, 60_000, fan_out=64), Group(3, 250_000))],
+    ids=["mass return", "fan-outs"],
+)
+def test_bound_holds_under_deadline_placement(monkeypatch, groups):
+    """The proof needs engines that preempt, so built-in ones get the placement of stock servers."""
+    monkeypatch.setattr("plas.policy.policy.TieredPlacement", DeadlinePlacement)
+    monkeypatch.setattr("plas.policy.deadlines.RESERVED_ENGINE_SHARE", 0.5)
+    waits = run_case(Case(groups, 2, "shared-cache", promotion_threshold_s=120))
+    assert waits[0].wait_s > 120 or waits[1].wait_s > 120
     assert all(wait.wait_s <= wait.bound_s for wait in waits)
 
 

@@ -79,8 +79,7 @@ def test_call_stays_with_its_context_unless_the_device_has_evicted_that():
     for other_count, expected_index in ((1, 0), (10, 1)):
         fleet = StoreFleet(1)
         (parent,) = fleet.start_programs("p", 1, pause_s=1)
-        fleet.start_programs("other", other_count, pause_s=60)
-        fleet.submit_call("decoding", 1000)
+        fleet.submit_follow_up(fleet.start_programs("other", other_count, pause_s=60)[-1])
         fleet.add_engine(1)
         fleet.now += 1
         assert fleet.get_engine_index(fleet.submit_follow_up(parent)) == expected_index
@@ -226,3 +225,12 @@ def test_every_call_is_bound_within_the_bound_whatever_the_store_and_the_engines
     fleet.run_pass(fleet.now + 60)
     for load in (engine.policy_state for engine in fleet.engines):
         assert (load.call_count, load.context_tokens, load.foreground_tokens) == (0, 0, 0)
+
+
+def test_call_that_moves_prefers_an_engine_of_the_same_host():
+    fleet = StoreFleet(1)
+    (parent,) = fleet.start_programs("p", 1, pause_s=60)
+    fleet.submit_call("cold", 200_000)
+    fleet.add_engine(1).incarnation += 1
+    fleet.add_engine(2)
+    assert fleet.get_engine_index(fleet.submit_follow_up(parent)) == 2

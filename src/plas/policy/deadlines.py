@@ -30,9 +30,8 @@ ENGINE_TIME_WEIGHT = 0.03
 """The weight of the time of an engine and of its link, whichever call they delay."""
 MIN_WEIGHT = 0.015
 """A call's own delay counts this much more, so that calls with ample slack balance the load."""
-MAX_HARM_STEPS = 10
-"""A call with slack delays the calls of an engine above the mean weight by at most this much.
-Calls without slack thus gather on some engines, while the others run long, efficient steps."""
+HOST_CHANGE_S = 0.02
+"""Another engine host has to receive and scan the text of the whole history."""
 RESERVED_ENGINE_SHARE = 1 / 16
 RESERVE_TIMEOUT_S = 300.0
 """The reserved engines take all calls again after this long without a call that can use them."""
@@ -100,6 +99,7 @@ class DeadlinePlacement(Placement):
         weights = [load.deadline_weight for load in loads if not load.is_reserved]
         max_weight = math.inf if is_urgent or not weights else 1.001 * sum(weights) / len(weights)
         slack_steps = max(self._count_slack_steps(priority), 0.0)
+        hosts = {load.handle.incarnation for load in copies}
         best, best_cost = None, math.inf
         for load in loads:
             if not _can_hold(call, load, watermark, is_urgent):
@@ -111,11 +111,15 @@ class DeadlinePlacement(Placement):
             elif load.is_reserved and weights:
                 continue
             decode_s = load.sequence_s + call.prompt_tokens * load.context_token_s
-            harm_s = load.deadline_weight * (prefill_s + HORIZON_STEPS * decode_s)
-            if load.deadline_weight > max_weight and harm_s > MAX_HARM_STEPS * self._step_s:
+            added_s = prefill_s + HORIZON_STEPS * decode_s
+            if load.deadline_weight > max(max_weight, _compute_weight(added_s / self._step_s)):
                 continue
             own_s = _predict_delay_s(load, load_s, now) + prefill_s
-            cost = (_compute_weight(tolerance_steps) + MIN_WEIGHT) * own_s + HARM_RATIO * harm_s
+            if load.handle.incarnation not in hosts:
+                own_s += HOST_CHANGE_S
+            cost = (
+                _compute_weight(tolerance_steps) + MIN_WEIGHT
+            ) * own_s + HARM_RATIO * load.deadline_weight * added_s
             cost += ENGINE_TIME_WEIGHT * (load_s + prefill_s)
             if cost < best_cost:
                 best, best_cost = load, cost

@@ -16,8 +16,8 @@ from plas.protocol.priority import PriorityClass
 
 MEASURE_INTERVAL_S = 4.0
 SCALE_INTERVAL_S = 10.0
-DEFERRABLE_AGE_S = 120.0
-"""A program that would have run this long alone has the slack to wait through a peak."""
+DEFERRABLE_AGE_S = 60.0
+"""A program that would have run this long alone has the slack to wait in the queue."""
 MAX_FOREGROUND_SHARE = 0.9
 """A store raises the service scale no further, so that some work can always be deferred."""
 

@@ -201,7 +201,10 @@ class Placement:
         """Index the prompt, and tell a server's adapter what its tiers can hold of it."""
         call.stored = NO_STORED_CONTEXT
         if stored is not None:
-            is_local = load in copies and copies[load].token_count >= stored.token_count
+            # An engine that has run the program can have most of the context in a tier of its own.
+            is_local = load in get_program_state(call.member).loads or (
+                load in copies and 2 * copies[load].token_count > stored.token_count
+            )
             call.stored = StoredContext(stored.token_count, now - stored.used_at, is_local)
         if not call.parent_tokens:
             self._prefixes.add_prompt(call.prompt, load, now, has_ended=False)

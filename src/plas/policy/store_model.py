@@ -55,16 +55,17 @@ class StoreModel:
         self.devices: dict[EngineLoad, DeviceCache] = {}
         self._shrunk_at = -math.inf
         """When an engine last left, whose host can have held a part of the store."""
+        self._earlier_count = 0
         self._kept_share = 1.0
-        """The share of the engines that remained."""
+        """The engines before that loss, and the share of them that remained."""
         self._tiers = NO_TIERS
 
     def update_engines(self, loads: list[EngineLoad], now: float) -> None:
-        if (kept_count := sum(load.is_usable for load in self.devices)) < len(self.devices):
-            if now > self._shrunk_at + LOSS_INTERVAL_S:
-                self._kept_share = 1.0
-            self._shrunk_at = now
-            self._kept_share *= kept_count / len(self.devices)
+        previous = [load for load in self.devices if not load.handle.share.is_borrowed]
+        if (kept_count := sum(load.is_usable for load in previous)) < len(previous):
+            is_new_loss = now > self._shrunk_at + LOSS_INTERVAL_S
+            self._earlier_count = max(len(previous), 0 if is_new_loss else self._earlier_count)
+            self._shrunk_at, self._kept_share = now, kept_count / self._earlier_count
         self.devices = {load: self.devices.get(load) or DeviceCache() for load in loads}
         self._tiers = find_shared_tiers(loads) or NO_TIERS
 

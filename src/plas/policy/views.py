@@ -13,6 +13,8 @@ from plas.protocol.tiers import StoredContext
 
 class EngineHandle(Protocol):
     spec: EngineSpec
+    incarnation: int
+    """Identifies the process of its host."""
     has_slow_link: bool
     """Whether the round trip to its host is far above that to another host."""
     share: EngineShare
