@@ -3,7 +3,8 @@
 import asyncio
 import subprocess
 import sys
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
+from types import SimpleNamespace
 
 import pytest
 
@@ -146,6 +147,23 @@ async def test_connection_that_a_firewall_can_have_forgotten_is_not_used(postgre
         monkeypatch.setattr(pool, "MAX_IDLE_S", 0.01)
         await asyncio.sleep(0.02)
         assert await read_backend_id() != backend_id
+
+
+async def test_pool_keeps_the_connections_of_a_burst(postgres, monkeypatch):
+    async def list_backend_ids(count):
+        async with AsyncExitStack() as stack:
+            uses = [await stack.enter_async_context(primary.use_connection()) for _ in range(count)]
+            return {connection.get_server_pid() for connection in uses}
+
+    now = 0.0
+    monkeypatch.setattr(pool, "time", SimpleNamespace(monotonic=lambda: now))
+    async with connect_store(postgres) as store:
+        primary = store._pool
+        backend_ids = await list_backend_ids(3)
+        for _ in range(40):
+            now += pool.MAX_IDLE_S / 10
+            await list_backend_ids(1)
+        assert await list_backend_ids(3) == backend_ids
 
 
 @pytest.mark.parametrize("parameter", ["connect_timeout=5", "work_mem=much", "fsync=on"])

@@ -223,8 +223,10 @@ class PrimaryPool:
 
     async def _take_connection(self) -> asyncpg.Connection:
         self._discard_idle_connections(MAX_IDLE_S)
-        while self._idle_connections:
-            connection, _ = self._idle_connections.pop()
+        while connections := self._idle_connections:
+            # A new connection would stall a burst: it authenticates, and compiles every procedure.
+            is_aging = time.monotonic() - connections[0][1] >= MAX_IDLE_S / 2
+            connection, _ = connections.popleft() if is_aging else connections.pop()
             if not connection.is_closed():
                 return connection
             self._discard_connection(connection)
