@@ -146,10 +146,11 @@ class StandaloneEngine:
         open_work = self._engine.get_work(self._clock.get_time())
         self._deliver_reports()
         running_count, waiting_count, running_tokens = self._engine.get_load()
+        loading_count = sum(sequence.is_loading for sequence in self._engine.scheduler.running)
         spec = self._engine.spec
         values = {
-            "num_requests_running": running_count,
-            "num_requests_waiting": waiting_count,
+            "num_requests_running": running_count - loading_count,
+            "num_requests_waiting": waiting_count + loading_count,
             # vLLM counts the cached contexts of finished requests as free.
             "kv_cache_usage_perc": running_tokens / spec.cache_tokens,
             **{f"{name}_total": value for name, value in self._counters.items()},

@@ -68,7 +68,9 @@ class LoadTracker:
 
     def _adjust_slots(self, sample: _Sample) -> None:
         slots, queued, load, now = self._requests.slots, self._queued, sample.load, sample.time
-        if not load.waiting_count:
+        requests = self._requests.by_attempt.values()
+        # A request also counts as waiting while the server loads its context.
+        if load.waiting_count <= sum(request.can_be_loading(now) for request in requests):
             queued.clear()
             self._largest_batch = max(self._largest_batch, load.running_count)
             slots.increase(load.running_count, now, is_observed=True)

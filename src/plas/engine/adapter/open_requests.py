@@ -46,6 +46,8 @@ class OpenRequest(msgspec.Struct, eq=False):
     lookup: Lookup | None
     loaded_at: float
     """The predicted end of its load, or `sent_at`."""
+    miss_s: float
+    """How much later than predicted the first token comes if no tier has the context."""
     sent_at: float
     received_at: float
     """The time of the latest token, or `sent_at`."""
@@ -69,8 +71,13 @@ class OpenRequest(msgspec.Struct, eq=False):
 
     def can_be_prefilling(self, now: float) -> bool:
         if self.is_opaque:
-            return now - self.sent_at < PREFILL_MARGIN * (self.first_token_at - self.sent_at)
+            predicted_s = self.first_token_at + self.miss_s - self.sent_at
+            return now - self.sent_at < PREFILL_MARGIN * predicted_s
         return self.first_step is None
+
+    def can_be_loading(self, now: float) -> bool:
+        is_recent = now - self.sent_at < PREFILL_MARGIN * (self.loaded_at - self.sent_at)
+        return is_recent and self.can_be_prefilling(now)
 
 
 class OpenRequests:
@@ -118,8 +125,10 @@ class OpenRequests:
         self.update_predictions(now)
         dispatch, ratio = attempt.dispatch, self.cache.token_ratio
         prompt_tokens, cached_tokens, pinned_tokens, lookup = self.cache.match_prompt(dispatch, now)
+        miss_s = 0.0
         if lookup is not None:
             self.cache.tiers.start_lookup(lookup)
+            miss_s = self.calibration.predict_prefill_s(lookup.start_tokens, lookup.loaded_tokens)
         request = OpenRequest(
             attempt=attempt,
             node=self.cache.pin_prompt(dispatch),
@@ -128,6 +137,7 @@ class OpenRequests:
             shared_tokens=round(max(cached_tokens, pinned_tokens) / ratio),
             lookup=lookup,
             loaded_at=now if lookup is None else lookup.loaded_at,
+            miss_s=miss_s,
             sent_at=now,
             received_at=now,
             earlier_prefill_s=self.total_prefill_s,
@@ -268,7 +278,7 @@ class OpenRequests:
         if self._silence_started_at is None or now - self._silence_started_at < timeout_s:
             return False
         prefilling = (item for item in self.by_attempt.values() if item.can_be_prefilling(now))
-        prefill_s = max(map(self.predict_prefill_s, prefilling), default=0.0)
+        prefill_s = max(map(self._bound_prefill_s, prefilling), default=0.0)
         report_s = self._report_step_count * self.predict_decode_step_s()
         return now - self._silence_started_at >= timeout_s + PREFILL_MARGIN * (prefill_s + report_s)
 
@@ -284,7 +294,7 @@ class OpenRequests:
         if not self.prefilling or not self.count_decoding():
             return []
         # Only one prefill can be partly done.
-        partial_s = max(map(self.predict_prefill_s, self.prefilling.values()))
+        partial_s = max(map(self._bound_prefill_s, self.prefilling.values()))
         queued = []
         for request in self.prefilling.values():
             prefill_s = partial_s + self.total_prefill_s - request.earlier_prefill_s
@@ -327,7 +337,7 @@ class OpenRequests:
                 ratio = TIMEOUT_GROWTH_RATIO ** min(request.attempt.dispatch.discarded_count, 8)
                 excess_s = checked_at - max(request.received_at, confirmed_at)
                 excess_s -= ratio * TOKEN_TIMEOUT_S * self._time_scale
-                if excess_s > 0 and excess_s > PREFILL_MARGIN * self.predict_prefill_s(request):
+                if excess_s > 0 and excess_s > PREFILL_MARGIN * self._bound_prefill_s(request):
                     unconfirmed.append(request)
         return unconfirmed
 
@@ -355,10 +365,15 @@ class OpenRequests:
             cached_tokens, request.prompt_tokens - cached_tokens
         )
 
+    def _bound_prefill_s(self, request: OpenRequest) -> float:
+        """A timeout allows for both the load and a miss, because a tier can fail at any time."""
+        load_s = request.loaded_at - request.sent_at
+        return self.predict_prefill_s(request) + max(load_s, request.miss_s)
+
     def _bound_silence_s(self, request: OpenRequest) -> float:
         step_count = request.attempt.count_max_output_tokens() if request.is_opaque else 0
         decode_s = step_count * self.predict_decode_step_s()
-        return PREFILL_MARGIN * (self.predict_prefill_s(request) + decode_s)
+        return PREFILL_MARGIN * (self._bound_prefill_s(request) + decode_s)
 
     def _update_outputs(self) -> None:
         """Add the outputs so far to the contexts. One can grow to many times its prompt."""
