@@ -14,7 +14,14 @@ from typing import Protocol, TypeVar
 from msgspec.structs import replace
 
 from plas.gateway.moves import move_program
-from plas.protocol.calls import AnyReply, GetStats, GetUsage, MergeUsage, ShardStats, ShardUsage
+from plas.protocol.calls import (
+    AnyReply,
+    GetStats,
+    GetUsageHistory,
+    MergeUsage,
+    ShardStats,
+    ShardUsage,
+)
 from plas.protocol.engines import EngineSpec
 from plas.protocol.moves import (
     ListPrograms,
@@ -232,7 +239,7 @@ class Coordinator:
             # The totals follow a slot, so a store from before the merge also has outdated slots.
             first_slot = resize.source.boundaries[resize.source.shards.index((cell, shard))]
             heir_cell, heir_shard = slot_map.assignment.get_shard(first_slot)
-            usage = await fleet.fetch(cell, GetUsage(0, shard))
+            usage = await fleet.fetch(cell, GetUsageHistory(0, shard))
             assert isinstance(usage, ShardUsage)
             await fleet.fetch(heir_cell, MergeUsage(0, heir_shard, usage.records))
         # A store that skips a resize counts as an old backup.

@@ -32,6 +32,8 @@ _QUERY_SCHEMAS = {
     "model": _ID_SCHEMA,
     "session_id": {"type": "string"},
     "tenant": _ID_SCHEMA,
+    "start_date": {"type": "string", "format": "date"},
+    "end_date": {"type": "string", "format": "date"},
     "limit": {
         "type": "integer",
         "minimum": 1,

@@ -292,6 +292,13 @@ class GetUsage(Message):
     shard: int
 
 
+class GetUsageHistory(GetUsage):
+    """Ask for the records with their `history`, which other requests omit."""
+
+    tenant: str | None = None
+    """None stands for all tenants."""
+
+
 class MergeUsage(GetUsage):
     """Store the totals of a removed shard, and reply with a `ShardUsage` that includes them."""
 

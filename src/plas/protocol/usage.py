@@ -1,8 +1,15 @@
 """Durable totals of the work that each tenant has received."""
 
 from collections.abc import Iterable
+from operator import sub
 
 import msgspec
+from msgspec.structs import astuple
+
+DAY_S = 86_400
+REPORTED_DAY_COUNT = 92
+STORED_DAY_COUNT = REPORTED_DAY_COUNT + 8
+"""The slack is for owners whose clocks disagree on the date, which start a day twice."""
 
 
 class TenantUsage(msgspec.Struct, array_like=True, gc=False):
@@ -24,6 +31,17 @@ class TenantUsage(msgspec.Struct, array_like=True, gc=False):
     """These five are the batch programs' parts of the first five totals."""
 
 
+class UsageHistory(msgspec.Struct, array_like=True, gc=False):
+    day_start: TenantUsage
+    """The totals before the work of `UsageRecord.day`."""
+    days: list[tuple[int, TenantUsage]] = []
+    """The work of the latest earlier days that had any. They are limited by count and not by age,
+    so that a wrong clock deletes nothing."""
+
+
+_decode_history = msgspec.msgpack.Decoder(UsageHistory).decode
+
+
 class UsageRecord(msgspec.Struct, array_like=True, gc=False):
     origin: int
     """A random ID of the shard that did the work. It stays the same if that shard is removed."""
@@ -36,23 +54,45 @@ class UsageRecord(msgspec.Struct, array_like=True, gc=False):
     """The tokens that count towards `tokens_per_minute` at a model time, in the log of `origin`."""
     bucket_tokens_per_s: float = 0.0
     """The shard's share of the limit at `bucket_updated_at`."""
+    day: int = 0
+    """The UTC day of the latest work, since 1970. It is 0 for work before release 0.5.0."""
+    history: bytes = b""
+    """An encoded `UsageHistory`. The log omits it while it is that of the previous version."""
+
+    def list_days(self) -> list[tuple[int, TenantUsage]]:
+        """Return the stored days with their work. A day can occur more than once."""
+        if not self.history:
+            return []
+        history = _decode_history(self.history)
+        latest = TenantUsage(*map(sub, astuple(self.usage), astuple(history.day_start)))
+        return [*history.days, (self.day, latest)]
+
+    def start_day(self, day: int) -> None:
+        history = UsageHistory(self.usage, self.list_days()[-STORED_DAY_COUNT:])
+        self.day, self.history = day, msgspec.msgpack.encode(history)
 
 
-def select_latest(first: TenantUsage, second: TenantUsage) -> TenantUsage:
-    """Return the later of two versions of the totals of one origin and tenant."""
-    return max(first, second, key=msgspec.structs.astuple)
+def select_latest(first: UsageRecord, second: UsageRecord) -> UsageRecord:
+    """Return the later of two versions of the record of one origin and tenant."""
+    return max(first, second, key=lambda record: astuple(record.usage))
+
+
+def remove_duplicates(records: Iterable[UsageRecord]) -> list[UsageRecord]:
+    """Keep one version of each record: a removed shard and its heir report the same origins."""
+    latest: dict[tuple[int, str], UsageRecord] = {}
+    for record in records:
+        key = record.origin, record.tenant
+        latest[key] = select_latest(latest[key], record) if key in latest else record
+    return list(latest.values())
+
+
+def add_totals(totals: Iterable[TenantUsage]) -> TenantUsage:
+    return TenantUsage(*map(sum, zip(*map(astuple, totals), strict=True)))
 
 
 def sum_usage(records: Iterable[UsageRecord]) -> dict[str, TenantUsage]:
     """Return each tenant's totals. An origin that several shards report is counted once."""
-    by_tenant: dict[str, dict[int, TenantUsage]] = {}
-    for record in records:
-        by_origin = by_tenant.setdefault(record.tenant, {})
-        previous = by_origin.get(record.origin, record.usage)
-        by_origin[record.origin] = select_latest(previous, record.usage)
-    return {
-        tenant: TenantUsage(
-            *map(sum, zip(*map(msgspec.structs.astuple, by_origin.values()), strict=True))
-        )
-        for tenant, by_origin in by_tenant.items()
-    }
+    by_tenant: dict[str, list[TenantUsage]] = {}
+    for record in remove_duplicates(records):
+        by_tenant.setdefault(record.tenant, []).append(record.usage)
+    return {tenant: add_totals(totals) for tenant, totals in by_tenant.items()}

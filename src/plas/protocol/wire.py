@@ -6,7 +6,14 @@ import msgspec
 
 from plas.protocol.balancing import BalancerReply, LoadReport
 from plas.protocol.base import Message
-from plas.protocol.calls import AnyReply, GetStats, GetUsage, MergeUsage, ProgramRequest
+from plas.protocol.calls import (
+    AnyReply,
+    GetStats,
+    GetUsage,
+    GetUsageHistory,
+    MergeUsage,
+    ProgramRequest,
+)
 from plas.protocol.engines import CommandFrame, Hello, ReportFrame
 from plas.protocol.moves import ResizeRequest
 from plas.protocol.slots import SlotMap
@@ -113,7 +120,7 @@ class Announcement(Message):
     """The clock of its shards, in wall seconds."""
 
 
-ShardRequest = ProgramRequest | GetStats | GetUsage | MergeUsage | ResizeRequest
+ShardRequest = ProgramRequest | GetStats | GetUsage | GetUsageHistory | MergeUsage | ResizeRequest
 HostMessage = Hello | ReportFrame | WatchConnection | ServerClaim
 ToScheduler = ShardRequest | HostMessage | Ping | SlotMap | LoadReport
 FromScheduler = AnyReply | CommandFrame | Announcement | SlotMap | BalancerReply | ServerAssignment

@@ -130,7 +130,7 @@ def _collect_usage(heir: OfflineShard, sources: Mapping[OfflineShard, str]) -> l
                 usage.unreported_service_us += max(0, attempt.ceiling_us - attempt.service_us)
         for usage_key, record in source.replay.usage.items():
             known = records.get(usage_key) or heir.replay.usage.get(usage_key, record)
-            usage = select_latest(known.usage, record.usage)
+            usage = select_latest(known, record).usage
             records[usage_key] = replace(known, usage=usage, model=record.model or model)
     return list(records.values())
 

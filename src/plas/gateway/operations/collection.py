@@ -99,7 +99,10 @@ async def collect_stats(gateway: Gateway, cell: int | None, request: GetStats) -
 
 
 async def collect_usage(
-    gateway: Gateway, cell: int | None, timeout_s: float = STATS_TIMEOUT_S
+    gateway: Gateway,
+    cell: int | None,
+    timeout_s: float = STATS_TIMEOUT_S,
+    request: GetUsage | None = None,
 ) -> UsageByShard:
-    requests = ((shard, GetUsage(0, 0)) for shard in list_cell_shards(gateway, cell))
+    requests = ((shard, request or GetUsage(0, 0)) for shard in list_cell_shards(gateway, cell))
     return cast(UsageByShard, await query_shards(gateway, requests, timeout_s))

@@ -1,6 +1,10 @@
-"""`GET /v1/usage`: each tenant's durable totals, in all and by model."""
+"""`GET /v1/usage`: each tenant's durable totals, in all, by model and by day."""
 
+import asyncio
+import time
+from collections import defaultdict
 from collections.abc import Iterable
+from datetime import date, timedelta
 from typing import Any
 from urllib.parse import parse_qsl
 
@@ -11,10 +15,19 @@ from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import is_valid_id
 from plas.gateway.operations.collection import QueryCoalescer, collect_usage
-from plas.protocol.usage import TenantUsage, UsageRecord, sum_usage
+from plas.protocol.calls import GetUsage, GetUsageHistory
+from plas.protocol.usage import (
+    DAY_S,
+    REPORTED_DAY_COUNT,
+    TenantUsage,
+    UsageRecord,
+    add_totals,
+    remove_duplicates,
+)
 
 USAGE_TIMEOUT_S = 10.0
-FILTER_NAMES = ("tenant", "model")
+FILTER_NAMES = ("tenant", "model", "start_date", "end_date")
+EPOCH = date(1970, 1, 1)
 
 
 class ClassUsage(msgspec.Struct, kw_only=True):
@@ -31,11 +44,20 @@ class UsageCounters(ClassUsage, kw_only=True, omit_defaults=True):
     """The batch programs' part of the totals. It is omitted while they have none."""
 
 
-class ModelUsageBody(UsageCounters):
+class DayUsageBody(UsageCounters):
+    date: date
+
+
+class PeriodUsage(UsageCounters, kw_only=True):
+    days: list[DayUsageBody] | None = None
+    """The UTC days from `start_date` that had work. It is omitted without that parameter."""
+
+
+class ModelUsageBody(PeriodUsage):
     model: str
 
 
-class TenantUsageBody(UsageCounters):
+class TenantUsageBody(PeriodUsage):
     tenant: str
     models: list[ModelUsageBody]
 
@@ -51,26 +73,34 @@ class UsageApi:
 
     async def get_usage(self, exchange: Exchange) -> None:
         """Answer with exact totals or with 503, because a partial sum would be billed."""
-        tenant, is_operator = self._gateway.authenticator.identify_caller(exchange)
+        caller, is_operator = self._gateway.authenticator.identify_caller(exchange)
         filters = _parse_filters(exchange.query)
-        if filters.get("tenant", tenant) != tenant:
+        if filters.get("tenant", caller) != caller:
             self._gateway.authenticator.check_operator(exchange)
-        records = await self._queries.fetch_result(None)
+        tenant, days = filters.get("tenant", None if is_operator else caller), _parse_days(filters)
+        records = await self._queries.fetch_result(
+            (False, None) if days is None else (True, tenant)
+        )
         if records is None:
             message = f"a shard did not report its usage within {USAGE_TIMEOUT_S:g} s"
             raise HttpError(503, "shards_unavailable", message, retry_after_s=1.0)
-        is_whole_fleet = is_operator and "tenant" not in filters
-        tenants = [
-            _build_tenant_body(name, _select_model(records.get(name, []), filters.get("model")))
-            for name in (sorted(records) if is_whole_fleet else [filters.get("tenant", tenant)])
-        ]
-        exchange.respond(200, msgspec.json.encode(UsageResponse(tenants)))
+        bodies = []
+        for name in sorted(records) if tenant is None else [tenant]:
+            bodies.append(
+                _build_tenant_body(name, records.get(name, []), filters.get("model"), days)
+            )
+            await asyncio.sleep(0)  # The days of all tenants would delay the gateway's calls.
+        exchange.respond(200, msgspec.json.encode(UsageResponse(bodies)))
 
-    async def _collect_records(self, _key: None) -> dict[str, list[UsageRecord]] | None:
+    async def _collect_records(
+        self, key: tuple[bool, str | None]
+    ) -> dict[str, list[UsageRecord]] | None:
         """Return them by tenant, or None if a shard does not answer. A resize repeats the query."""
+        needs_history, tenant = key
+        request = GetUsageHistory(0, 0, tenant) if needs_history else GetUsage(0, 0)
         while True:
             cells = self._gateway.owners.slot_map.cells
-            replies = (await collect_usage(self._gateway, None, USAGE_TIMEOUT_S)).values()
+            replies = (await collect_usage(self._gateway, None, USAGE_TIMEOUT_S, request)).values()
             if cells == self._gateway.owners.slot_map.cells:
                 break
         if None in replies:
@@ -82,32 +112,77 @@ class UsageApi:
 
 
 def _parse_filters(query: str) -> dict[str, str]:
-    """An ignored filter, such as a time range, would make a caller bill the whole total."""
+    """An ignored filter would make a caller bill the whole total."""
     filters: dict[str, str] = {}
     for name, value in parse_qsl(query, keep_blank_values=True):
         if name not in FILTER_NAMES or name in filters:
             raise build_request_error(
-                f"the query parameter {name!r} is unknown or repeated; the totals cover all time, "
-                "and the filters are one `tenant` and one `model`"
+                f"the query parameter {name!r} is unknown or repeated; "
+                f"the filters are {', '.join(FILTER_NAMES)}"
             )
-        if not is_valid_id(value):
+        if name in ("tenant", "model") and not is_valid_id(value):
             raise build_request_error(f"the query parameter `{name}` is not a valid ID")
         filters[name] = value
     return filters
 
 
-def _select_model(records: list[UsageRecord], model: str | None) -> list[UsageRecord]:
-    return [record for record in records if model in (None, record.model)]
+def _parse_days(filters: dict[str, str]) -> range | None:
+    """Return the selected values of `UsageRecord.day`, or None for the totals of all time."""
+    if "start_date" not in filters and "end_date" not in filters:
+        return None
+    try:
+        start = msgspec.convert(filters.get("start_date"), date)
+        end = msgspec.convert(filters.get("end_date", date.max), date)
+    except msgspec.ValidationError:
+        message = "`start_date` and the optional `end_date` must be dates in the format YYYY-MM-DD"
+        raise build_request_error(message) from None
+    if end < start:
+        raise build_request_error(f"`end_date` {end} is before `start_date` {start}")
+    earliest = EPOCH + timedelta(time.time() // DAY_S - REPORTED_DAY_COUNT)
+    if start < earliest:
+        raise build_request_error(
+            f"`start_date` must be {earliest} or later: usage by day is kept for "
+            f"{REPORTED_DAY_COUNT} days"
+        )
+    return range((start - EPOCH).days, (end - EPOCH).days + 1)
 
 
-def _build_tenant_body(tenant: str, records: list[UsageRecord]) -> TenantUsageBody:
-    def sum_counters(selected: Iterable[UsageRecord]) -> dict[str, Any]:
-        totals = msgspec.structs.asdict(sum_usage(selected).get(tenant, TenantUsage()))
-        batch = {name: totals.pop(f"batch_{name}") for name in ClassUsage.__struct_fields__}
-        return totals | {"batch": ClassUsage(**batch) if any(batch.values()) else None}
+def _sum_counters(totals: Iterable[TenantUsage]) -> dict[str, Any]:
+    """Return the fields of `UsageCounters`."""
+    counters = msgspec.structs.asdict(add_totals(totals))
+    batch = {name: counters.pop(f"batch_{name}") for name in ClassUsage.__struct_fields__}
+    return counters | {"batch": ClassUsage(**batch) if any(batch.values()) else None}
 
+
+def _sum_period(items: list[tuple[int, TenantUsage]], has_days: bool) -> dict[str, Any]:
+    """Return the fields of `PeriodUsage`."""
+    fields = _sum_counters(totals for _, totals in items)
+    if has_days:
+        by_day = defaultdict(list)
+        for day, totals in items:
+            by_day[day].append(totals)
+        fields["days"] = [
+            DayUsageBody(EPOCH + timedelta(day), **_sum_counters(by_day[day]))
+            for day in sorted(by_day)
+        ]
+    return fields
+
+
+def _build_tenant_body(
+    tenant: str, records: list[UsageRecord], model: str | None, days: range | None
+) -> TenantUsageBody:
+    by_model: dict[str, list[tuple[int, TenantUsage]]] = defaultdict(list)
+    for record in remove_duplicates(records):
+        if model in (None, record.model):
+            by_model[record.model] += (
+                [item for item in record.list_days() if item[0] in days]
+                if days
+                else [(0, record.usage)]
+            )
     models = [
-        ModelUsageBody(model, **sum_counters(item for item in records if item.model == model))
-        for model in sorted({record.model for record in records})
+        ModelUsageBody(name, **_sum_period(items, bool(days)))
+        for name, items in sorted(by_model.items())
+        if items
     ]
-    return TenantUsageBody(tenant, models, **sum_counters(records))
+    all_items = [item for items in by_model.values() for item in items]
+    return TenantUsageBody(tenant, models, **_sum_period(all_items, bool(days)))

@@ -85,6 +85,8 @@ class Transaction(msgspec.Struct):
     commands: dict[int, list[HostCommand]] = {}
     """By the generation of the host's link. They are dropped if that generation has ended."""
     usage: dict[tuple[int, str], UsageRecord] = {}
+    usage_history_keys: set[tuple[int, str]] = set()
+    """The keys of `usage` whose `history` has changed."""
     scan_lengths: dict[str, int] = {}
     """By tenant, the work that `reserve_scan` has allowed during this transaction."""
     moved_rows: MovedRows | None = None

@@ -118,6 +118,7 @@ class Shard:
         self.retention_clock = clock = RetentionClock(replay, now / time_scale, time_scale)
         self._late_changes = LateChanges(clock, record.missed_uptime_s, time_scale, now)
         self._usage = UsageTotals(record.usage_origin, replay.usage, commits)
+        self._usage.set_time(now / time_scale)
         for item in record.unreported_attempts:
             self._usage.unreported_attempts[item.attempt.attempt_id] = item
             self.hosts.get_or_create(item.attempt.host, item.attempt.incarnation)
@@ -345,7 +346,8 @@ class Shard:
                 records = [item for item in request.records if item.model in (pool.model, "")]
                 pool.tenant_limits.add_excess_tokens(records, now)
             self._usage.merge(request.records)
-        self._commits.add_reply(peer, ShardUsage(request.request_id, self._usage.copy_records()))
+        reply = ShardUsage(request.request_id, self._usage.copy_records(request))
+        self._commits.add_reply(peer, reply)
 
     def handle_resize_request(self, peer: int, request: ResizeRequest, now: float) -> None:
         assert self._guard is not None and self._stale is not None
@@ -390,6 +392,7 @@ class Shard:
         """`is_reachable` is whether the scheduler has both a store and a gateway."""
         elapsed_wall_s = (now - self._ticked_at) / self._time_scale
         self._ticked_at = now
+        self._usage.set_time(now / self._time_scale)
         self._retention.advance_clock(elapsed_wall_s, is_reachable)
         self.sharing.update_claims(now)
         self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)

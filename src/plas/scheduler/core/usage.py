@@ -5,9 +5,9 @@ from copy import copy
 
 from msgspec.structs import replace
 
-from plas.protocol.calls import Call
+from plas.protocol.calls import Call, GetUsage, GetUsageHistory
 from plas.protocol.engines import Finished
-from plas.protocol.usage import TenantUsage, UsageRecord, select_latest
+from plas.protocol.usage import DAY_S, TenantUsage, UsageRecord, select_latest
 from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.log.records import UnreportedAttempt
 
@@ -31,8 +31,13 @@ class UsageTotals:
         self.records = records
         self.unreported_attempts: dict[int, UnreportedAttempt] = {}
         """By attempt ID. They are logged, so that the next owner counts their last reports."""
+        self.day = 0
+        """The current `UsageRecord.day`."""
         self._pools: dict[int, PoolUsage] = {}
         self._commits = commits
+
+    def set_time(self, unix_time_s: float) -> None:
+        self.day = int(unix_time_s // DAY_S)
 
     def allocate_origin(self) -> int:
         self.last_origin += 1
@@ -67,13 +72,27 @@ class UsageTotals:
     def merge(self, records: list[UsageRecord]) -> None:
         """Keep the totals of other shards. Repeating a merge changes nothing."""
         for record in records:
-            stored = self.mark_changed((record.origin, record.tenant), record.model)
-            stored.usage = select_latest(stored.usage, record.usage)
+            key = record.origin, record.tenant
+            stored = self.mark_changed(key, record.model)
+            latest = select_latest(stored, record)
+            stored.usage, stored.day, stored.history = latest.usage, latest.day, latest.history
             stored.model = record.model
+            self._commits.transaction.usage_history_keys.add(key)
 
-    def copy_records(self) -> list[UsageRecord]:
+    def copy_records(self, request: GetUsage | None = None) -> list[UsageRecord]:
         """Return the current totals, which later and uncommitted work does not change."""
-        return [replace(record, usage=copy(record.usage)) for record in self.records.values()]
+        records = self.records.values()
+        if not isinstance(request, GetUsageHistory):
+            return [replace(record, usage=copy(record.usage), history=b"") for record in records]
+        return [
+            replace(record, usage=copy(record.usage))
+            for record in records
+            if request.tenant in (None, record.tenant)
+        ]
+
+    def start_day(self, record: UsageRecord) -> None:
+        record.start_day(self.day)
+        self._commits.transaction.usage_history_keys.add((record.origin, record.tenant))
 
     def mark_changed(self, key: UsageKey, model: str) -> UsageRecord:
         """Return the record that the next commit logs. A new one gets `model`."""
@@ -102,7 +121,7 @@ class PoolUsage:
     def add_call(self, tenant: str, result: Call) -> None:
         """Count a call that has ended, unless it ended before any output."""
         if result.status == "completed" or result.output_tokens:
-            usage = self._mark_changed(tenant).usage
+            usage = self._prepare_totals(tenant)
             usage.call_count += 1
             usage.prompt_tokens += result.prompt_tokens
             usage.cached_tokens += result.cached_tokens
@@ -118,7 +137,7 @@ class PoolUsage:
     ) -> None:
         """Count the reported `service_us` of work that cannot have exceeded `charge_us`."""
         if service_us or charge_us:
-            usage = self._mark_changed(tenant).usage
+            usage = self._prepare_totals(tenant)
             usage.service_us += service_us
             usage.batch_service_us += service_us * is_batch
             usage.unreported_service_us += max(0, charge_us - service_us)
@@ -127,9 +146,13 @@ class PoolUsage:
         return self.totals.records.get((self.origin, tenant))
 
     def set_bucket(self, tenant: str, token_count: float, tokens_per_s: float, now: float) -> None:
-        record = self._mark_changed(tenant)
+        record = self.totals.mark_changed((self.origin, tenant), self._model)
         record.bucket_tokens, record.bucket_updated_at = token_count, now
         record.bucket_tokens_per_s = tokens_per_s
 
-    def _mark_changed(self, tenant: str) -> UsageRecord:
-        return self.totals.mark_changed((self.origin, tenant), self._model)
+    def _prepare_totals(self, tenant: str) -> TenantUsage:
+        """Return the totals to which today's work is added."""
+        record = self.totals.mark_changed((self.origin, tenant), self._model)
+        if record.day != self.totals.day:
+            self.totals.start_day(record)
+        return record.usage

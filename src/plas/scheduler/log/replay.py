@@ -65,6 +65,9 @@ class Replay:
                 else:
                     self.transferred_keys = keys
             for usage in record.usage:
+                previous = self.usage.get((usage.origin, usage.tenant))
+                if previous and usage.day and not usage.history:
+                    usage.history = previous.history
                 self.usage[usage.origin, usage.tenant] = usage
             for entry in record.changes + record.snapshots:
                 _apply_entry(programs, entry)

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from itertools import chain
 
 import msgspec
+from msgspec.structs import replace
 
 from plas.protocol.usage import UsageRecord
 from plas.scheduler.core.commits import RESULT_INDEX_BITS, Transaction, encode_record
@@ -146,7 +147,10 @@ class LogWriter:
             compaction.purge_number, _compute_purge_number(batch, transaction)
         )
         compaction.add_credit(len(changes), len(batch.prompts), now)
-        usage = list(transaction.usage.values())
+        usage = [
+            record if key in transaction.usage_history_keys else replace(record, history=b"")
+            for key, record in transaction.usage.items()
+        ]
         snapshots = self._compact(live, usage, MAX_COMPACTED_PROMPT_BYTES + len(batch.prompts))
         self._archived_prompts, self._dropped_prompts, self._evicted_bytes = [], [], 0
         batch.log_start, batch.replay_start = compaction.log_start, compaction.replay_start
@@ -214,7 +218,7 @@ class LogWriter:
             snapshot_bytes = 0
             if isinstance(key, tuple):
                 usage.append(self._usage[key])
-                snapshot_bytes = USAGE_RECORD_BYTES
+                snapshot_bytes = USAGE_RECORD_BYTES + len(usage[-1].history)
             elif (program := live.get(key)) is not None:
                 prompt_bytes -= self._move_prompts_out_of_log(program, prompt_bytes)
                 if prompt_bytes <= 0:
