@@ -64,6 +64,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [store-failover](store-failover.md): failover of the replicated store.
 - [store-slow-members](store-slow-members.md): slow members, and a simulation of the election.
 - [external-standbys](external-standbys.md): proving replication on an external PostgreSQL.
+- [steady-size](steady-size.md): tombstones that expire; retention and backups during a resize.
 - [zeroed-data](zeroed-data.md): zeros that pass PostgreSQL's checks.
 - [explicit-recovery](explicit-recovery.md): `plas init` and `plas recover`.
 - [store-migrations](store-migrations.md): schema migrations, rollbacks and backups.

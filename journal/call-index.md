@@ -72,7 +72,7 @@ SQLite migration takes 6 µs per stored call. Calls of explicit programs get no 
 | Entries as rows of `programs`, moved one by one | That is the redirect row. A target's record that the source lacks a call goes stale while the source still serves the program |
 | Move all programs of a root together | One opening can have any number of programs, and one of them is always running |
 | No read for a client's ID if the named program is live | It saves the third commit. But an ID that an ended program of the session has used would be admitted again, and its resubmission would later get 422 |
-| Drop the entries of generated IDs at retention | It bounds the table, but a client can resubmit the ID from the response header |
+| Drop the entries of generated IDs at retention | It bounds the table, but a client can resubmit the ID from the response header. steady-size.md solves that |
 
 Wrong guess: the source first named the program to move with a `MoveNeeded`. The gateway treats that
 message as a redirect of the export itself, and every such request timed out.
