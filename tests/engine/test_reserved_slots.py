@@ -2,7 +2,7 @@
 
 import pytest
 
-from plas.engine.adapter.open_requests import QUEUE_TIMEOUT_S
+from plas.engine.adapter.timeouts import QUEUE_TIMEOUT_S
 from plas.protocol.engines import EngineStatus, Sampling
 from plas.protocol.priority import Priority
 from tests.engine.server_harness import Harness

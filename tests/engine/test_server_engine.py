@@ -9,11 +9,8 @@ from hypothesis import strategies as st
 from plas.engine.adapter.attempt import compute_call_service_us
 from plas.engine.adapter.chunks import Choice, Chunk, Delta, FunctionDelta, ToolCallDelta, Usage
 from plas.engine.adapter.moves import PREEMPTION_DELAY_S
-from plas.engine.adapter.open_requests import (
-    QUEUE_TIMEOUT_S,
-    TOKEN_TIMEOUT_S,
-)
 from plas.engine.adapter.slots import QUEUED_DELAY_S
+from plas.engine.adapter.timeouts import QUEUE_TIMEOUT_S, TOKEN_TIMEOUT_S, has_silent_decode
 from plas.policy.batching import PROMOTION_QUANTUM_TOKENS as QUANTUM_TOKENS
 from plas.protocol.calls import PromptPart
 from plas.protocol.engines import (
@@ -346,7 +343,7 @@ def test_unstreamed_request_has_time_for_its_output_limit():
     harness = Harness()
     harness.dispatch_call(0, is_streaming=False, sampling=Sampling(50_000))
     harness.advance_time(2 * TOKEN_TIMEOUT_S)
-    assert harness.engine.requests.has_silent_decode(harness.now)
+    assert has_silent_decode(harness.engine.requests, harness.now)
     assert list(harness.open_requests) == [0]
     harness.advance_time(2 * TOKEN_TIMEOUT_S)
     assert harness.get_result(0).outcome == "errored"

@@ -11,8 +11,8 @@ from plas.engine.adapter.chunks import Choice, Chunk, Delta, Usage
 from plas.engine.adapter.gauges import ServerLoad, fetch_load
 from plas.engine.adapter.load_tracker import LoadTracker
 from plas.engine.adapter.moves import PREEMPTION_DELAY_S
-from plas.engine.adapter.open_requests import TIMEOUT_GROWTH_RATIO, TOKEN_TIMEOUT_S
 from plas.engine.adapter.slots import QUEUED_DELAY_S
+from plas.engine.adapter.timeouts import TIMEOUT_GROWTH_RATIO, TOKEN_TIMEOUT_S, is_stalled
 from plas.protocol.engines import EngineStatus, Finished, Sampling
 from plas.protocol.priority import WAIT_TIMEOUT_CAUSE, Priority
 from plas.protocol.segments import pack_segment
@@ -238,4 +238,4 @@ def test_unstreamed_prefill_can_exceed_its_prediction():
     prefill_s = requests.predict_prefill_s(requests.by_attempt[0])
     for ratio, expected in ((3, False), (6, True)):
         requests.update_predictions(ratio * prefill_s)
-        assert requests.is_stalled(prefill_s, ratio * prefill_s) == expected
+        assert is_stalled(requests, prefill_s, ratio * prefill_s) == expected

@@ -10,7 +10,7 @@ import pytest
 from plas.engine.adapter.client import ServerError
 from plas.engine.adapter.health import AMBIGUOUS_SILENCE_TIMEOUT_S
 from plas.engine.adapter.kv_events import BlockStored
-from plas.engine.adapter.open_requests import TOKEN_TIMEOUT_S
+from plas.engine.adapter.timeouts import TOKEN_TIMEOUT_S
 from tests.engine.virtual_server import HANG, VirtualServer, build_connection_error
 
 PROBE_ERRORS = [

@@ -4,6 +4,7 @@ import pytest
 
 from plas.engine.adapter.gauges import ServerLoad
 from plas.engine.adapter.load_tracker import LoadTracker
+from plas.engine.adapter.timeouts import is_stalled
 from plas.protocol.engines import Finished
 from plas.protocol.priority import Priority
 from plas.protocol.segments import pack_segment
@@ -62,5 +63,5 @@ def test_stall_deadline_allows_for_the_recompute_of_a_context_that_should_load(i
     harness = create_harness(load_s=0.1)
     dispatch_stored_call(harness, 0, is_streaming=is_streaming)
     requests = harness.engine.requests
-    assert not requests.is_stalled(2.0, 9.0)
-    assert requests.is_stalled(2.0, 12.0)
+    assert not is_stalled(requests, 2.0, 9.0)
+    assert is_stalled(requests, 2.0, 12.0)

@@ -20,11 +20,18 @@ from plas.engine.adapter.moves import (
     select_overdue_attempts,
     select_preempted_attempts,
 )
-from plas.engine.adapter.open_requests import TOKEN_TIMEOUT_S, OpenRequest, OpenRequests
+from plas.engine.adapter.open_requests import OpenRequest, OpenRequests
 from plas.engine.adapter.pacing import Pacer
 from plas.engine.adapter.requests import Request, select_max_tokens
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.status import StatusReporter
+from plas.engine.adapter.timeouts import (
+    TOKEN_TIMEOUT_S,
+    detect_queued_requests,
+    get_queue_timeout_s,
+    list_silent_requests,
+    list_unconfirmed_requests,
+)
 from plas.policy import batching
 from plas.protocol.engines import (
     SERVER_QUEUE_CAUSE,
@@ -379,12 +386,12 @@ class ServerEngine:
 
     def _review_timeouts(self, now: float) -> None:
         requests = self.requests
-        for request in requests.detect_queued_requests(now):
+        for request in detect_queued_requests(requests, now):
             self._finish_attempt(request.attempt, "aborted", SERVER_QUEUE_CAUSE, now)
-        for request in requests.list_silent_requests(now):
+        for request in list_silent_requests(requests, now):
             reason = f"the server sent no token for {TOKEN_TIMEOUT_S:g} s"
             self._finish_attempt(request.attempt, "errored", reason, now)
-        for request in requests.list_unconfirmed_requests(now):
+        for request in list_unconfirmed_requests(requests, now):
             self._finish_attempt(request.attempt, "aborted", "the request can have hung", now)
         for attempt in select_overdue_attempts(requests, self._settings.promotion_threshold_s, now):
             self._finish_attempt(attempt, "aborted", WAIT_TIMEOUT_CAUSE, now)
@@ -410,7 +417,7 @@ class ServerEngine:
         if now >= return_at and attempt.scheduling.level != batching.PROMOTED_LEVEL:
             return WAIT_TIMEOUT_CAUSE
         requests = self.requests
-        if now - attempt.queued_at < requests.get_queue_timeout_s(attempt):
+        if now - attempt.queued_at < get_queue_timeout_s(requests, attempt):
             return None
         has_slot = requests.has_free_slot() and not is_excluded_by_reserve(attempt, requests)
         return None if has_slot and now >= self.backs_off_until else "the server has no free slot"

@@ -34,6 +34,7 @@ from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.shared_probe import SharedProbe
+from plas.engine.adapter.timeouts import has_silent_decode, is_stalled
 from plas.engine.host.server import EngineHost
 from plas.protocol.settings import STARTED_STREAM_TIMEOUT_S
 
@@ -276,7 +277,7 @@ class CircuitBreaker:
         has_stated_slot = len(requests.by_attempt) < requests.slots.max_count < math.inf
         if has_stated_slot and not can_wait:
             return False
-        return requests.has_silent_decode(self._host.clock.get_time())
+        return has_silent_decode(requests, self._host.clock.get_time())
 
     async def _probe_model_list(self) -> ServerError | None:
         return self._apply_model_list(await self._fetch_model_list())
@@ -328,4 +329,4 @@ class CircuitBreaker:
 
     def _is_stalled(self, timeout_s: float) -> bool:
         clock = self._host.clock
-        return self._requests.is_stalled(timeout_s * clock.time_scale, clock.get_time())
+        return is_stalled(self._requests, timeout_s * clock.time_scale, clock.get_time())

@@ -7,8 +7,9 @@ from itertools import pairwise
 import msgspec
 
 from plas.engine.adapter.gauges import ServerLoad
-from plas.engine.adapter.open_requests import QUEUE_TIMEOUT_S, OpenRequests
+from plas.engine.adapter.open_requests import OpenRequests
 from plas.engine.adapter.slots import QUEUED_DELAY_S
+from plas.engine.adapter.timeouts import QUEUE_TIMEOUT_S
 
 POLL_INTERVAL_S = 1.0
 CONFIRMATION_INTERVAL_S = 5.0

@@ -14,18 +14,12 @@ from plas.engine.adapter.attempt import Attempt
 from plas.engine.adapter.cache_model import CacheModel
 from plas.engine.adapter.calibration import CHANGE_RATIO, PREDICTION_ERROR, Calibration, Mark
 from plas.engine.adapter.server_info import ServerInfo
-from plas.engine.adapter.slots import QUEUED_DELAY_S, SlotLimit
+from plas.engine.adapter.slots import SlotLimit
 from plas.engine.adapter.tier_learner import Delay, Lookup
 from plas.engine.simulated.prefix_cache import Node
 from plas.protocol.cost_model import MAX_STEP_TOKENS, PS_PER_S
 from plas.protocol.engines import EngineSpec
 
-QUEUE_TIMEOUT_S = 5.0
-"""Wall seconds for which a call waits for a slot before it returns to its shard."""
-TOKEN_TIMEOUT_S = 600.0
-"""Wall seconds for which one request of a healthy server can be without a token. A server's tool
-call parser can withhold a whole call."""
-TIMEOUT_GROWTH_RATIO = 4
 PREFILL_MARGIN = 4.0
 """A prefill can take this many times its predicted duration before it counts as a wait."""
 SGLANG_REPORT_STEP_COUNT = 15
@@ -109,11 +103,11 @@ class OpenRequests:
         self._predicted: list[OpenRequest] = []
         """The opaque part of `prefilling`, in the order of `first_token_at`."""
         self._last_sent: OpenRequest | None = None
-        self._time_scale = time_scale
+        self.time_scale = time_scale
         self._concurrent_at = self._prefilled_at = -math.inf
-        self._silence_started_at: float | None = None
+        self.silence_started_at: float | None = None
         self._worked_at = -math.inf
-        self._report_step_count = SGLANG_REPORT_STEP_COUNT if info.kind == "sglang" else 0
+        self.report_step_count = SGLANG_REPORT_STEP_COUNT if info.kind == "sglang" else 0
 
     def count_decoding(self) -> int:
         return len(self.by_attempt) - len(self.prefilling)
@@ -155,13 +149,13 @@ class OpenRequests:
         self.by_attempt[dispatch.attempt_id] = self.prefilling[dispatch.attempt_id] = request
         self._context_tokens += prompt_tokens
         self._last_sent = request
-        if self._silence_started_at is None:
-            self._silence_started_at = now
+        if self.silence_started_at is None:
+            self.silence_started_at = now
 
     def record_tokens(self, request: OpenRequest, now: float) -> None:
         """Record a chunk with new tokens, or with the first ones that a parser withholds."""
         follows_prefill = request.received_at <= self._prefilled_at
-        self.received_at = self._silence_started_at = request.received_at = now
+        self.received_at = self.silence_started_at = request.received_at = now
         if request.is_opaque:
             return
         calibration = self.calibration
@@ -219,7 +213,7 @@ class OpenRequests:
             self._start_decoding(request)
         self._integrate_load(now)
         if now >= self._next_output_update_at:
-            self._next_output_update_at = now + OUTPUT_UPDATE_INTERVAL_S * self._time_scale
+            self._next_output_update_at = now + OUTPUT_UPDATE_INTERVAL_S * self.time_scale
             self._update_outputs()
 
     def get_progress(self, request: OpenRequest) -> tuple[int, float]:
@@ -258,88 +252,25 @@ class OpenRequests:
         if self.by_attempt:
             self._concurrent_at = now
         else:
-            self._silence_started_at = None
+            self.silence_started_at = None
 
     def had_concurrency(self, now: float) -> bool:
         """Return whether the request that has just ended ran beside another in its last second."""
-        return now - self._concurrent_at < self._time_scale
+        return now - self._concurrent_at < self.time_scale
 
     def record_work(self, worked_at: float) -> None:
         """A canary or a report of load has shown work, which opaque requests hide."""
         self._worked_at = max(self._worked_at, worked_at)
-        if self._silence_started_at is not None:
-            self._silence_started_at = max(self._silence_started_at, worked_at)
+        if self.silence_started_at is not None:
+            self.silence_started_at = max(self.silence_started_at, worked_at)
 
     def has_worked_since(self, started_at: float) -> bool:
         return max(self.received_at, self._worked_at, self.block_stored_at) >= started_at
-
-    def is_stalled(self, timeout_s: float, now: float) -> bool:
-        """Return whether the server has shown no work for `timeout_s` beyond any prefill."""
-        if self._silence_started_at is None or now - self._silence_started_at < timeout_s:
-            return False
-        prefilling = (item for item in self.by_attempt.values() if item.can_be_prefilling(now))
-        prefill_s = max(map(self._bound_prefill_s, prefilling), default=0.0)
-        report_s = self._report_step_count * self.predict_decode_step_s()
-        return now - self._silence_started_at >= timeout_s + PREFILL_MARGIN * (prefill_s + report_s)
-
-    def has_silent_decode(self, now: float) -> bool:
-        """Return whether an opaque request can still be generating its output."""
-        return any(
-            request.is_opaque and now - request.sent_at < self._bound_silence_s(request)
-            for request in self.by_attempt.values()
-        )
-
-    def detect_queued_requests(self, now: float) -> list[OpenRequest]:
-        """Return the requests that the server queues while it runs others, and lower the slots."""
-        if not self.prefilling or not self.count_decoding():
-            return []
-        # Only one prefill can be partly done.
-        partial_s = max(map(self._bound_prefill_s, self.prefilling.values()))
-        queued = []
-        for request in self.prefilling.values():
-            prefill_s = partial_s + self.total_prefill_s - request.earlier_prefill_s
-            timeout_s = self.get_queue_timeout_s(request.attempt) + PREFILL_MARGIN * prefill_s
-            if not request.is_opaque and self.received_at - request.sent_at > timeout_s:
-                queued.append(request)
-        if queued:
-            self.slots.decrease(self.count_decoding(), QUEUED_DELAY_S, now)
-        return queued
-
-    def list_silent_requests(self, now: float) -> list[OpenRequest]:
-        """Return the requests that have been silent for `TOKEN_TIMEOUT_S` longer than expected."""
-        timeout_s = TOKEN_TIMEOUT_S * self._time_scale
-        return [
-            request
-            for request in self.by_attempt.values()
-            if (excess_s := now - request.received_at - timeout_s) > 0
-            and excess_s > self._bound_silence_s(request)
-        ]
 
     def confirm_requests(self, now: float, missing_ids: Collection[int] = ()) -> None:
         for attempt_id, request in self.by_attempt.items():
             if attempt_id not in missing_ids:
                 request.confirmed_at = now
-
-    def list_unconfirmed_requests(self, now: float) -> list[OpenRequest]:
-        """Return the opaque requests that nothing has shown to be running.
-
-        An output that fills the context takes hours, and a hung request looks the same. The
-        timeout therefore starts at `TOKEN_TIMEOUT_S`, and grows with each discarded request. A
-        request with a `max_tokens` is returned only if the server has reported that nothing runs,
-        because a count does not show which request is missing.
-        """
-        unconfirmed = []
-        for request in self.by_attempt.values():
-            if request.is_opaque:
-                checked_at, confirmed_at = now, request.confirmed_at
-                if request.attempt.has_requested_limit:
-                    checked_at, confirmed_at = self.polled_at, max(confirmed_at, self.busy_at)
-                ratio = TIMEOUT_GROWTH_RATIO ** min(request.attempt.dispatch.discarded_count, 8)
-                excess_s = checked_at - max(request.received_at, confirmed_at)
-                excess_s -= ratio * TOKEN_TIMEOUT_S * self._time_scale
-                if excess_s > 0 and excess_s > PREFILL_MARGIN * self._bound_prefill_s(request):
-                    unconfirmed.append(request)
-        return unconfirmed
 
     def bound_output_s(self, attempts: Collection[Attempt]) -> float:
         """Return the duration of the longest output of `attempts`, if all slots have such a one."""
@@ -348,10 +279,6 @@ class OpenRequests:
         model, batch_size = self.calibration.timing_model, len(self.by_attempt)
         decode_ps = batch_size * model.compute_decode_ps(context_tokens, 1)
         return output_tokens * (model.step_overhead_s + decode_ps / PS_PER_S)
-
-    def get_queue_timeout_s(self, attempt: Attempt) -> float:
-        """The timeout doubles with each attempt, which limits the moves between full servers."""
-        return math.ldexp(QUEUE_TIMEOUT_S * self._time_scale, min(attempt.dispatch.attempt - 1, 6))
 
     def predict_decode_step_s(self) -> float:
         """Return the duration of a step that decodes all open requests and prefills nothing."""
@@ -364,16 +291,6 @@ class OpenRequests:
         return self.calibration.predict_prefill_s(
             cached_tokens, request.prompt_tokens - cached_tokens
         )
-
-    def _bound_prefill_s(self, request: OpenRequest) -> float:
-        """A timeout allows for both the load and a miss, because a tier can fail at any time."""
-        load_s = request.loaded_at - request.sent_at
-        return self.predict_prefill_s(request) + max(load_s, request.miss_s)
-
-    def _bound_silence_s(self, request: OpenRequest) -> float:
-        step_count = request.attempt.count_max_output_tokens() if request.is_opaque else 0
-        decode_s = step_count * self.predict_decode_step_s()
-        return PREFILL_MARGIN * (self._bound_prefill_s(request) + decode_s)
 
     def _update_outputs(self) -> None:
         """Add the outputs so far to the contexts. One can grow to many times its prompt."""
