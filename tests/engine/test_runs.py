@@ -157,6 +157,8 @@ def test_answer_is_that_of_the_server_for_any_split(stream, cuts, merges, genera
     for read in split_sequence(data, [*read_offsets, *cuts]):
         has_ended = reader.read(read, is_wakeup=generator.randrange(10) == 9)
         assert has_ended == reference.read(read)
+        if generator.randrange(10) == 9:
+            reader.engine.report_progress(reader.harness.now, 0.0, streaming_only=False)
         assert reader.request.received_at == reference.request.received_at
         assert reader.request.attempt.build_work(0.0).service_us == (
             reference.request.attempt.build_work(0.0).service_us

@@ -42,18 +42,14 @@ class Output:
     def open_run(self, event: bytes) -> Run | None:
         """Return the run that continues the latest `event`. `completion` lacks its text for now."""
         self.close_run()
-        if self.tokens is None and (run := start_run(self.completion, event)) is not None:
-            self._run = run
-            if self._streamed_lengths.get(run.channel) == run.offset:
-                run.previewed_id = self._dispatch.attempt_id
+        if self.tokens is None:
+            self._run = start_run(self.completion, event)
+            self._update_previews()
         return self._run
 
     def close_run(self) -> None:
-        if (run := self._run) is not None:
-            self._run = None
-            run.close()
-            if run.previewed_id is not None:
-                self._streamed_lengths[run.channel] = run.offset
+        self._flush_run()
+        self._run = None
 
     def discard_completion(self) -> None:
         self.close_run()
@@ -86,12 +82,13 @@ class Output:
         return encode_token_data(self.tokens.data) if self.tokens else b""
 
     def rewind_deltas(self) -> None:
-        self.close_run()
+        self._flush_run()
         self._streamed_lengths.clear()
+        self._update_previews()
 
     def take_deltas(self) -> list[OutputDelta]:
         """Return the output that has not been streamed."""
-        self.close_run()
+        self._flush_run()
         completion = self.completion
         deltas = [
             self._take_delta(REASONING_CHANNEL, completion.reasoning),
@@ -107,7 +104,19 @@ class Output:
                 delta.tool_call_id, delta.tool_name = tool_call.id, tool_call.function.name
             if delta.text:
                 deltas.append(delta)
+        self._update_previews()
         return deltas
+
+    def _flush_run(self) -> None:
+        if (run := self._run) is not None:
+            run.flush()
+            if run.previewed_id is not None:
+                self._streamed_lengths[run.channel] = run.offset
+
+    def _update_previews(self) -> None:
+        if (run := self._run) is not None:
+            is_streamed = self._streamed_lengths.get(run.channel) == run.offset
+            run.previewed_id = self._dispatch.attempt_id if is_streamed else None
 
     def _take_token_deltas(self) -> Iterator[OutputDelta]:
         """These precede their text, so that the gateway can send both in one event."""

@@ -33,7 +33,7 @@ _decode_text = msgspec.json.Decoder(str).decode
 
 
 class Run(msgspec.Struct, gc=False):
-    """Counts tokens in `completion` at once. `close` adds its text to `field` of `owner`."""
+    """Counts tokens in `completion` at once. `flush` adds its text to `field` of `owner`."""
 
     source: bytes
     """An event with the form of the others: `start`, a text, `middle`, and the counts."""
@@ -49,7 +49,6 @@ class Run(msgspec.Struct, gc=False):
     previewed_id: int | None = None
     """The attempt's ID, if all earlier text of the channel has been streamed."""
     texts: list[str] = []
-    is_open: bool = True
 
     def add_events(self, data: bytes, previews: list[Preview]) -> bool:
         """Return false, and change nothing, unless `data` is HTTP chunks of one event each."""
@@ -79,9 +78,9 @@ class Run(msgspec.Struct, gc=False):
         self.texts.append(text)
         return True
 
-    def close(self) -> None:
-        self.is_open = False
+    def flush(self) -> None:
         setattr(self.owner, self.field, getattr(self.owner, self.field) + "".join(self.texts))
+        self.texts.clear()
 
 
 def start_run(completion: Completion, event: bytes) -> Run | None:

@@ -38,7 +38,7 @@ class StreamPoller:
             if not (data := (connection := stream.connection).receive()):
                 continue
             run = stream.run
-            if run is None or run.source is not connection.last_chunk or not run.is_open:
+            if run is None or run.source is not connection.last_chunk:
                 run = stream.run = stream.request.attempt.output.open_run(connection.last_chunk)
             if run is not None and run.add_events(data, previews):
                 extended_requests.append(stream.request)
