@@ -133,9 +133,9 @@ class RequestHandler:
             raise RequestError("program_deleted", describe_expired_call(request.call_id))
         elif request.is_lookup:
             raise _build_unknown_call_error(target, request.call_id)
-        elif self._abandoned.hold_retry(peer, request):
+        elif (request.retry_key or request.is_retry) and self._abandoned.hold_retry(peer, request):
             return
-        elif abandoned := self._abandoned.claim(request):
+        elif request.retry_key and (abandoned := self._abandoned.claim(request)):
             waiter.program_id = abandoned.program.program_id
             self._watch_call(request.tenant, waiter.program_id, abandoned.call, waiter, now)
             if isinstance(abandoned.call, CallSummary):

@@ -1,6 +1,7 @@
 """Decides what a `Submit` means: a known call, a rejection, or a new call."""
 
 from collections.abc import Iterable, Iterator
+from functools import lru_cache
 from itertools import islice
 
 from plas.protocol.call_keys import hash_id
@@ -24,6 +25,8 @@ MAX_HISTORY_BYTES = 8 << 20
 MAX_PROMPT_MESSAGES = 1 << 16
 # Nor does it bound the bytes of images, and a whole prompt is one read and one message.
 MAX_CONVERSATION_BYTES = 128 << 20
+
+_hash_name = lru_cache(maxsize=256)(hash_id)
 
 
 class RequestError(Exception):
@@ -191,7 +194,7 @@ def build_call_record(
         is_volatile=request.is_volatile,
         created_unix_s=request.created_unix_s,
         text_bytes=0 if request.is_volatile else measure_content(request.content),
-        model_name_hash=b"" if request.model_name == model else hash_id(request.model_name),
+        model_name_hash=b"" if request.model_name == model else _hash_name(request.model_name),
         model=model,
         model_name=request.model_name,
         request_hash=request.request_hash,
