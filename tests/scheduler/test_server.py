@@ -7,15 +7,14 @@ import pytest
 
 from plas.deploy.policies import create_policy
 from plas.protocol import calls
-from plas.protocol.engines import Sampling
+from plas.protocol.engines import Previews, ReportFrame, Sampling
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits, TenantSettings
 from plas.runtime.config import CellSettings, ClusterConfig
 from plas.scheduler.server import driver as server_module
 from plas.scheduler.server.driver import SchedulerServer
-from plas.scheduler.server.pipeline import CommitPipeline, choose_commit_interval_s
+from plas.scheduler.server.pipeline import choose_commit_interval_s
 from plas.store.interface import (
-    Batch,
     CommitStatus,
     Layout,
     StorePermanentError,
@@ -186,21 +185,39 @@ def test_reload_reaches_the_shard_and_its_policy(store):
     asyncio.run(reload_config())
 
 
-@pytest.mark.parametrize(("messages_per_s", "expected_s"), [(100, 0), (600, 0.0015), (9000, 0.003)])
-def test_commit_interval_grows_with_the_load(messages_per_s, expected_s):
-    assert choose_commit_interval_s(messages_per_s) == expected_s
+@pytest.mark.parametrize(
+    ("messages_per_s", "commit_duration_s", "server_time_scale", "expected_s"),
+    [
+        (100, 0.05, 1.0, 0),
+        (600, 0.001, None, 0.001),
+        (9000, 0.001, None, 0.002),
+        (9000, 0.005, None, 0.005),
+        (9000, 60.0, None, 0.012),
+        (300, 0.001, 1.0, 0.012),
+        (9000, 0.001, 40.0, 0.002),
+    ],
+)
+def test_commit_interval_follows_the_load_the_store_and_the_engines(
+    messages_per_s, commit_duration_s, server_time_scale, expected_s
+):
+    interval_s = choose_commit_interval_s(messages_per_s, commit_duration_s, server_time_scale)
+    assert interval_s == expected_s
 
 
-def test_commit_interval_grows_with_the_commits_in_flight(store):
-    async def start_commits():
-        pipeline, intervals_s = CommitPipeline(store, lambda: None), []
-        for number in range(1, 4):
-            intervals_s.append(pipeline.scale_interval_s(3))
-            pipeline.start_commit({None: Batch(0, 1, number)})
-        pipeline.cancel_tasks()
-        return intervals_s
+def test_previews_pass_only_the_messages_of_other_connections(store):
+    async def receive_previews():
+        server, gateway, task = start_server(store)
+        server.accept_connection(host := RecordingConnection())
+        numbers = []
+        server.shards[0].handle_frame = lambda frame, _now: numbers.append(frame.number)
+        server.receive_messages(gateway, [build_submit(1)])
+        server.receive_messages(host, [ReportFrame(0, "host", 1, 0, 0.0, [])])
+        assert not numbers
+        server.receive_messages(host, [ReportFrame(0, "host", 1, 1, 0.0, [Previews([])])])
+        assert numbers == [0, 1] and [item[0] for item in server._inbox] == [gateway]
+        task.cancel()
 
-    assert asyncio.run(start_commits()) == [2, 3, 4]
+    asyncio.run(receive_previews())
 
 
 def test_commit_reads_a_new_program_if_its_lookup_gets_no_answer(monkeypatch, store):

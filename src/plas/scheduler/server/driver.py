@@ -22,7 +22,7 @@ from plas.protocol.calls import (
     SupplyPrompt,
     Unsubscribe,
 )
-from plas.protocol.engines import Hello, ReportFrame
+from plas.protocol.engines import Hello, Previews, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMap
 from plas.protocol.statistics import StoreStatus
@@ -71,6 +71,10 @@ FOLLOW_UP_TYPES = (Unsubscribe, SupplyPrompt)
 """These requests have no reply, and their ID is that of a waiting request."""
 
 logger = logging.getLogger(__name__)
+
+
+def _has_previews(message: ToScheduler) -> bool:
+    return type(message) is ReportFrame and Previews in map(type, message.reports)
 
 
 class SchedulerServer:
@@ -228,9 +232,14 @@ class SchedulerServer:
         self._message_count += len(messages)
         self._inbox.append((connection, messages))
         self._has_events.set()
+        if any(map(_has_previews, messages)):  # They need no commit.
+            self._handle_inbox(connection)
 
-    def _handle_inbox(self) -> None:
+    def _handle_inbox(self, only_connection: rpc.Connection | None = None) -> None:
         inbox, self._inbox = self._inbox, []
+        if only_connection is not None:
+            self._inbox = [item for item in inbox if item[0] is not only_connection]
+            inbox = [item for item in inbox if item[0] is only_connection]
         with self._stop_on_error():
             for connection, messages in inbox:
                 self._handle_messages(connection, messages)
@@ -296,8 +305,12 @@ class SchedulerServer:
             with self._stop_on_error():
                 self._tick_shards(expires_programs=tick % EXPIRY_INTERVAL_TICKS == 0)
             self._peers.update_silent_peers(HEARTBEAT_INTERVAL_S)
+            pools = (pool for shard in self.shards.values() for pool in shard.pools)
+            has_servers = any(pool.engines.has_servers() for pool in pools)
             self._commit_interval_s = choose_commit_interval_s(
-                (self._message_count - initial_message_count) / HEARTBEAT_INTERVAL_S
+                (self._message_count - initial_message_count) / HEARTBEAT_INTERVAL_S,
+                self._pipeline.commit_duration_s,
+                self._config.time_scale if has_servers else None,
             )
             self._announce(includes_remote_peers=False)
             self._has_events.set()
@@ -348,29 +361,31 @@ class SchedulerServer:
                 await asyncio.sleep(0)
                 await asyncio.sleep(0)
                 self._has_events.clear()
-                deadline = time.monotonic() + self._pipeline.scale_interval_s(
-                    self._commit_interval_s
-                )
+                deadline = time.monotonic() + self._commit_interval_s
                 self._handle_inbox()
                 if self._failure is not None:
                     raise self._failure
                 slot_map, shards = self.slot_maps.current, self.shards.values()
                 if proposal := self._model_publisher.propose_slot_map(slot_map, shards):
                     self.slot_maps.offer(proposal)
+                is_busy = True
                 if self._pipeline.has_capacity():
                     with self._stop_on_error():
-                        self._start_commit()
-                await asyncio.sleep(deadline - time.monotonic())
+                        is_busy = self._start_commit()
+                if is_busy:
+                    await asyncio.sleep(deadline - time.monotonic())
         finally:
             self._pipeline.cancel_tasks()
 
-    def _start_commit(self) -> None:
+    def _start_commit(self) -> bool:
+        """Return whether any shard has needed one."""
         batches = {
             shard: batch
             for shard in self.shards.values()
             if (batch := self._send_output(shard, MAX_COMMITS_IN_FLIGHT)) is not None
         }
         self._pipeline.start_commit(batches)
+        return bool(batches)
 
     def _apply_outcomes(self) -> None:
         now = self.read_clock()

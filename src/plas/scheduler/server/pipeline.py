@@ -15,10 +15,12 @@ from plas.store.interface import Batch, CommitStatus, Lookup, Outcome, Store, St
 # store can already execute the next ones.
 MAX_COMMITS_IN_FLIGHT = 6
 # Each commit has a fixed cost in CPU and disk flushes, so a busy scheduler spaces its commits.
-# journal/commit-path.md has the measurements.
-BUSY_COMMIT_INTERVAL_S = 0.003
+# journal/commit-interval.md has the measurements.
+MIN_COMMIT_INTERVAL_S = 0.002
+MAX_COMMIT_INTERVAL_S = 0.012
 BUSY_MESSAGES_PER_S = 1200
 IDLE_MESSAGES_PER_S = 200
+DURATION_SMOOTHING = 0.1
 RETRY_INTERVAL_S = 0.05
 MAX_LOOKUPS_IN_FLIGHT = 4
 LOOKUP_TIMEOUT_S = 1.0
@@ -26,11 +28,20 @@ LOOKUP_TIMEOUT_S = 1.0
 logger = logging.getLogger(__name__)
 
 
-def choose_commit_interval_s(messages_per_s: float) -> float:
-    """Return the time between the starts of two commits, for `CommitPipeline.scale_interval_s`."""
+def choose_commit_interval_s(
+    messages_per_s: float, commit_duration_s: float, server_time_scale: float | None
+) -> float:
+    """Return the time between the starts of two commits. It is short beside a call's other waits.
+
+    Those are the commit itself, and a step of a real server. Without one, the scale is None.
+    """
     if messages_per_s < IDLE_MESSAGES_PER_S:
         return 0.0  # Waiting would rarely gather a second message.
-    return BUSY_COMMIT_INTERVAL_S * min(1.0, messages_per_s / BUSY_MESSAGES_PER_S)
+    interval_s = max(MIN_COMMIT_INTERVAL_S, min(commit_duration_s, MAX_COMMIT_INTERVAL_S))
+    interval_s *= min(1.0, messages_per_s / BUSY_MESSAGES_PER_S)
+    if server_time_scale is not None:
+        return max(interval_s, MAX_COMMIT_INTERVAL_S / max(server_time_scale, 1.0))
+    return interval_s
 
 
 class CommitPipeline:
@@ -44,6 +55,8 @@ class CommitPipeline:
         """The size of the accepted requests whose commit has not ended. The server adds to it."""
         self.successor_deadline = 0.0
         """By this time, a new owner with an equal link has repeated the fenced commits' uploads."""
+        self.commit_duration_s = 0.0
+        """A moving average."""
         self._in_flight_bytes = 0
         self._repeated_count = 0
         self._store = store
@@ -55,13 +68,6 @@ class CommitPipeline:
     def has_capacity(self) -> bool:
         """A new commit would overtake a repeated one and be repeated too, so none starts."""
         return len(self._commits) < MAX_COMMITS_IN_FLIGHT and not self._repeated_count
-
-    def scale_interval_s(self, interval_s: float) -> float:
-        """Return `interval_s` for one commit in flight, and a third of it more for each other one.
-
-        A slow store thus gets fewer and larger commits, evenly spaced, instead of a full pipeline.
-        """
-        return interval_s * (2 + len(self._commits)) / 3
 
     def start_commit(self, batches: dict[Shard, Batch]) -> None:
         if batches:
@@ -126,8 +132,9 @@ class CommitPipeline:
     async def _try_commit(self, batches: list[Batch]) -> list[Outcome]:
         started_at = time.monotonic()
         outcomes = await self._store.commit(batches)
+        duration_s = time.monotonic() - started_at
+        self.commit_duration_s += DURATION_SMOOTHING * (duration_s - self.commit_duration_s)
         if any(outcome.status is CommitStatus.FENCED for outcome in outcomes):
-            duration_s = time.monotonic() - started_at
             self.successor_deadline = max(self.successor_deadline, time.monotonic() + duration_s)
         return outcomes
 
