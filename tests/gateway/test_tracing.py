@@ -1,9 +1,11 @@
 """Request IDs, trace context and the access log."""
 
 import pytest
+from msgspec.structs import replace
 
 from plas.protocol import calls
 from plas.runtime.config import GatewaySettings
+from tests.gateway.scripted import build_call
 from tests.http.background import wait_until
 
 TRACEPARENT = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01"
@@ -28,12 +30,16 @@ def test_ids_are_forwarded_returned_and_logged_without_text(
     request = scripted.send(method, path, body, HEADERS)
     submit = scripted.owner.receive(calls.Submit)
     assert (submit.sampling.request_id, submit.sampling.traceparent) == ("request-1", TRACEPARENT)
-    scripted.owner.send_call(submit, text="confidential")
+    token_counts = {"prompt_tokens": 70, "cached_tokens": 64, "output_tokens": 5}
+    call = replace(build_call(call_id=submit.call_id, text="confidential"), **token_counts)
+    scripted.owner.send(calls.CallState(submit.request_id, replace(call, model="large")))
     headers = request.read_head().headers
     assert (headers["X-Request-Id"], headers["traceparent"]) == ("request-1", TRACEPARENT)
     wait_until(lambda: vars(caplog.records[-1]).get("path") == path)
     fields = vars(caplog.records[-1])
     expected = {
+        **token_counts,
+        "model": "large",
         "status": 200,
         "tenant": "default",
         "request_id": "request-1",
@@ -60,3 +66,29 @@ def test_a_client_that_leaves_is_logged_with_status_499(start_scripted, caplog):
     request.close()
     wait_until(lambda: vars(caplog.records[-1]).get("path") == "/v1/programs/p/calls/c")
     assert caplog.records[-1].status == 499
+
+
+@pytest.mark.parametrize(
+    ("method", "path"), [("PUT", "/v1/programs/p/calls/c"), ("POST", "/v1/chat/completions")]
+)
+def test_a_rejected_request_is_logged_with_its_model(start_scripted, caplog, method, path):
+    scripted = start_scripted(gateway=GatewaySettings(access_log=True))
+    request = scripted.send(method, path, {**BODY, "model": "large"}, HEADERS)
+    submit = scripted.owner.receive(calls.Submit)
+    scripted.owner.send_error(submit, "program_rejected", 1.0)
+    assert request.read_head().status == 429
+    wait_until(lambda: vars(caplog.records[-1]).get("path") == path)
+    assert caplog.records[-1].model == "large"
+    assert "prompt_tokens" not in vars(caplog.records[-1])
+
+
+def test_a_stream_whose_client_leaves_is_logged_with_its_prompt_tokens(start_scripted, caplog):
+    scripted = start_scripted(gateway=GatewaySettings(access_log=True))
+    request = scripted.send("POST", "/v1/chat/completions", {**BODY, "stream": True}, HEADERS)
+    submit = scripted.owner.receive(calls.Submit)
+    scripted.owner.send(calls.Admitted(submit.request_id, submit.call_id, 70, "large"))
+    scripted.owner.send_text(submit, 0, "text")
+    request.read_head()
+    request.close()
+    wait_until(lambda: vars(caplog.records[-1]).get("path") == "/v1/chat/completions")
+    assert (caplog.records[-1].model, caplog.records[-1].prompt_tokens) == ("large", 70)

@@ -5,6 +5,7 @@ import sqlite3
 import subprocess
 import tarfile
 from contextlib import ExitStack, closing, contextmanager
+from datetime import date, timedelta
 from itertools import count
 from pathlib import Path
 
@@ -132,6 +133,10 @@ def check_fleet(client, description):
     check_stored_calls(client, programs)
     check_sequences(client, programs)
     assert get_usage(client.get("/v1/usage").json()) == expected_usage
+    dated_url = f"/v1/usage?start_date={date.today() - timedelta(2)}"
+    dated_counts = (0, 0) if "open" not in programs else (2, 3008)  # Earlier work has no day.
+    dated_usage = get_usage(client.get(dated_url).json())
+    assert {dated_usage.get(model, (0, 0)) for model in expected_usage} == {dated_counts}
     check_continuations(client, programs)
 
 

@@ -21,6 +21,7 @@ from plas.gateway.native_bodies import (
 from plas.gateway.pending import Operation
 from plas.gateway.steps import run_steps
 from plas.gateway.submission.native import NativeSubmission, parse_session_hash
+from plas.gateway.tracing import record_call
 from plas.protocol import calls
 from plas.protocol.call_keys import describe_expired_call, is_generated_call_id
 from plas.protocol.calls import Wait
@@ -54,6 +55,7 @@ class NativeOperation(Operation):
         status = 200
         response: object
         if isinstance(reply, calls.CallState):
+            record_call(self._exchange, reply.call)
             response = build_call_response(program_id, reply.call)
             if not reply.call.sequence:
                 status = 202

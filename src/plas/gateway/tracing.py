@@ -7,8 +7,10 @@ import re
 import time
 
 from plas.gateway.http.exchange import Exchange
+from plas.protocol.calls import Call
 
-MAX_LOGGED_PATH_LENGTH = 1000
+MAX_LOGGED_LENGTH = 1000
+TOKEN_FIELDS = ("prompt_tokens", "cached_tokens", "output_tokens")
 
 _is_request_id = re.compile(rb"[\x21-\x7e]{1,200}").fullmatch
 _is_traceparent = re.compile(
@@ -39,15 +41,23 @@ def assign_request_ids(exchange: Exchange) -> None:
         exchange.response_headers += b"traceparent: %b\r\n" % traceparent
 
 
+def record_call(exchange: Exchange, call: Call) -> None:
+    """Keep for the access log what the response says of `call`."""
+    exchange.model = call.model or exchange.model
+    exchange.token_counts = call.prompt_tokens, call.cached_tokens, call.output_tokens
+
+
 def log_access(exchange: Exchange) -> None:
     """Log an exchange that has ended. Bodies, queries and keys are left out."""
     fields = {
         "method": exchange.method,
-        "path": exchange.path[:MAX_LOGGED_PATH_LENGTH],
+        "path": exchange.path[:MAX_LOGGED_LENGTH],
         "status": exchange.status,
         "duration_s": round(time.monotonic() - exchange.started_at, 4),
         "error_code": exchange.error_code,
         "tenant": exchange.tenant,
+        "model": exchange.model[:MAX_LOGGED_LENGTH],
+        **dict(zip(TOKEN_FIELDS, exchange.token_counts, strict=False)),
         "request_id": exchange.request_id,
         "traceparent": exchange.traceparent,
     }

@@ -18,6 +18,7 @@ from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import FETCH_TIMEOUT_S, Exchange, HttpError
 from plas.gateway.owners import UNAVAILABLE_RETRY_AFTER_S
 from plas.gateway.pending import Operation
+from plas.gateway.tracing import record_call
 from plas.protocol import calls
 from plas.protocol.calls import Admitted, Call
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, LOGPROBS_CHANNEL, UNLISTED_VARIANT_CAUSE
@@ -80,6 +81,7 @@ class Completion(Operation):
     def handle_reply(self, reply: calls.AnyReply) -> None:
         assert isinstance(reply, calls.CallState)
         call = reply.call
+        record_call(self._exchange, call)
         self._cancel_timer()
         if not self._id_headers:
             self._identify_call(reply.program_id, call.call_id)
@@ -95,6 +97,7 @@ class Completion(Operation):
     def handle_progress(self, reply: Admitted | calls.TextDelta) -> None:
         if self._admitted is None and isinstance(reply, Admitted):
             self._admitted = reply
+            self._exchange.model, self._exchange.token_counts = reply.model, (reply.prompt_tokens,)
             self._set_creation_time(reply)
             if not reply.is_volatile:
                 self._encode_prompt = None

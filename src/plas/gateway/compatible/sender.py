@@ -169,6 +169,7 @@ class CompletionSender(CallSender):
                 request.content = gateway.prompts.compress_content(request.content)
         sampling = request.sampling
         sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
+        exchange.model = request.model_name
         sampling.is_streamed = self.identity.is_streaming
         sampling.shortens_tool_call_ids = (
             request.is_inferred and SUCCESSOR_SEPARATOR in request.program_id

@@ -70,6 +70,7 @@ class Exchange(ABC):
         "error_code",
         "headers",
         "method",
+        "model",
         "on_disconnect",
         "path",
         "query",
@@ -79,6 +80,7 @@ class Exchange(ABC):
         "started_at",
         "status",
         "tenant",
+        "token_counts",
         "traceparent",
     )
 
@@ -94,7 +96,9 @@ class Exchange(ABC):
         """Called if the client leaves before the response has ended."""
         self.response_headers = b""
         """Header lines that the response gets beside those of its handler."""
-        self.request_id = self.traceparent = self.tenant = self.error_code = ""
+        self.request_id = self.traceparent = self.tenant = self.error_code = self.model = ""
+        self.token_counts: tuple[int, ...] = ()
+        """The call's prompt, cached and output tokens, as far as they are known."""
         self.status = 0
         """Set when the response starts."""
         self.started_at = time.monotonic()

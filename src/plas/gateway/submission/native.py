@@ -107,6 +107,7 @@ class NativeSubmission(CallSender):
 
     def _start_operation(self, request: Submit, on_error: Resubmitter) -> None:
         owners, exchange, operation = self.gateway.owners, self.exchange, self._create_operation()
+        exchange.model = request.model_name
         if isinstance(exchange, MultiplexedExchange):
             request.connection_id = exchange.channel.connection_id
         cell, session_hash = owners.locate(request), parse_session_hash(exchange, request)
