@@ -30,7 +30,7 @@ class DeltaTemplate(msgspec.Struct, gc=False):
 
     channel: int
     offset: int
-    parts: list[bytes]
+    parts: tuple[bytes, ...]
     texts: list[str] = []
     """Those that have been sent with it."""
     numbered_start: bytes = b""
@@ -123,7 +123,7 @@ class Renderer(ABC):
         if (channel := self._channel) is None or self._tokens is not None:
             return None
         parts = self._render_delta(channel, _PLACEHOLDER).split(f'"{_PLACEHOLDER}"'.encode())
-        return DeltaTemplate(channel, len(self._sent_texts[channel]), parts)
+        return DeltaTemplate(channel, len(self._sent_texts[channel]), tuple(parts))
 
     def close_template(self, template: DeltaTemplate) -> None:
         self._sent_texts[template.channel] += "".join(template.texts)

@@ -114,15 +114,18 @@ class HttpConnection(asyncio.Protocol):
         return self._transport.get_extra_info("sslcontext") is not None
 
     def write(self, data: bytes) -> None:
-        if not self._transport.is_closing():
-            is_large = len(data) > TLS_WRITE_BYTES
-            if self._tls_output or (is_large and self.has_tls()):
-                self._tls_output += data
-                self._write_tls_output()
-            else:
-                self._transport.write(data)
-            if self._is_blocked:
-                self._record_unsent_bytes()
+        if (transport := self._transport).is_closing():
+            return
+        if not self._is_blocked and len(data) <= TLS_WRITE_BYTES:
+            transport.write(data)  # If this blocks the connection, `pause_writing` follows.
+            return
+        if self._tls_output or (len(data) > TLS_WRITE_BYTES and self.has_tls()):
+            self._tls_output += data
+            self._write_tls_output()
+        else:
+            transport.write(data)
+        if self._is_blocked:
+            self._record_unsent_bytes()
 
     def send_continue(self) -> None:
         if self._exchange is None and not self.queued_exchanges:
