@@ -10,6 +10,7 @@ import math
 import msgspec
 
 from plas.protocol.calls import Counters
+from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.engines import (
     Abort,
     Dispatch,
@@ -23,6 +24,7 @@ from plas.protocol.engines import (
     Work,
 )
 from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
+from plas.protocol.segments import SEGMENT_BYTES, count_tokens
 from plas.protocol.settings import Limits
 from plas.protocol.tiers import StoredContext
 from plas.scheduler.core.commits import CommitQueue
@@ -40,6 +42,7 @@ SERVICE_UPDATE_RATIO = 1.2
 # many tokens of chat template. If it can, the adapter asks for a higher ceiling before it starts.
 SERVER_PROMPT_RATIO = 6
 SERVER_TEMPLATE_TOKENS = 8192
+MAX_TOOLS_TOKENS = 32_768
 
 
 def get_recorded_service_us(program: Program) -> int:
@@ -222,10 +225,16 @@ class Attempts:
         """Return a ceiling for the whole call, because a real server cannot wait for a grant."""
         limit_tokens = call.record.sampling.get_context_limit(self._limits.context_tokens)
         context_tokens = spec.context_tokens or limit_tokens
-        prompt_tokens = SERVER_PROMPT_RATIO * call.prompt_tokens + SERVER_TEMPLATE_TOKENS
+        # Tools count twice. They are the first segment, or follow that of the namespace.
+        tools_tokens = count_tokens(call.prompt[: 2 * SEGMENT_BYTES])
+        estimated_tokens = call.prompt_tokens + min(tools_tokens, MAX_TOOLS_TOKENS)
+        prompt_tokens = SERVER_PROMPT_RATIO * estimated_tokens + SERVER_TEMPLATE_TOKENS
         output_tokens = min(call.record.sampling.max_tokens, context_tokens)
         prompt_tokens = min(prompt_tokens, context_tokens)
-        return math.ceil(1e6 * spec.cost_model.compute_service_s(prompt_tokens, 0, output_tokens))
+        # The adapter counts service in this model, whatever it has measured of its server.
+        return math.ceil(
+            1e6 * DEFAULT_COST_MODEL.compute_service_s(prompt_tokens, 0, output_tokens)
+        )
 
     def _command_host(self, incarnation: int, command: HostCommand) -> None:
         link = self._hosts.by_incarnation.get(incarnation)
