@@ -8,7 +8,7 @@ import pytest
 from plas.bench.simulator.stock_engine import StockEngine
 from plas.engine.adapter.calibration import IDLE_INTERVAL_S
 from plas.protocol.cost_model import DEFAULT_COST_MODEL, PS_PER_S, CostModel
-from plas.protocol.engines import Dispatch, EngineSpec, Finished, Sampling
+from plas.protocol.engines import Dispatch, EngineSpec, EngineStatus, Finished, Sampling
 from plas.protocol.priority import Priority
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits, PolicySettings
@@ -87,6 +87,19 @@ def test_long_outputs_count_as_context_and_not_as_slowness(is_streaming):
         run.dispatch_call(rng.randint(1000, 8000), rng.choice([100, 300, 20_000, 32_000]))
         run.advance_time(rng.expovariate(0.08))
     assert run.engine.spec.speed == pytest.approx(1.0, rel=0.1)
+
+
+def test_long_output_is_reported_as_cache_and_not_as_a_wait(is_streaming):
+    run = Run(is_streaming)
+    for output_tokens in (32_000, *[31_000] * 8):
+        run.dispatch_call(90_000, output_tokens, slowdown_target=2.0)
+    run.advance_time(1000.0)
+    statuses = [item for item in run.engine.reports if isinstance(item, EngineStatus)]
+    status = max(statuses, key=lambda item: item.output_tokens)
+    assert status.output_tokens == pytest.approx(9 * 31_000, rel=0.05)
+    assert status.used_cache_tokens == 9 * 90_000 + status.output_tokens
+    assert statuses[-1].output_tokens == 0
+    assert max(result.max_wait_s for result in run.get_results().values()) < 40
 
 
 def test_long_prefills_of_a_slow_server_do_not_count_as_steps(is_streaming):

@@ -99,7 +99,7 @@ class PlasPolicy:
             self._pool.apply_spec(load)
             load.apply_share(self._parameters.restore_watermark, now)
             self._handle_engine_change(now)
-        load.token_share = status.unshared_ratio / load.spec.cache_tokens
+        load.token_share = status.unshared_ratio / (load.spec.cache_tokens - status.output_tokens)
         load.blocked_s = status.blocked_s
         exclusion = status.excluded_tenants, status.excluded_count
         if exclusion != (load.excluded_tenants, load.excluded_count):

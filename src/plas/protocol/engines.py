@@ -370,6 +370,9 @@ class EngineStatus(Report):
     """The tenants whose long streams get none of the remaining slots of a real server."""
     excluded_count: int = 0
     """The part of `waiting_count` that is such streams."""
+    output_tokens: int = 0
+    """On a real server, the part of `used_cache_tokens` that `unshared_ratio` omits: the outputs
+    so far. It is below the size of the cache."""
 
 
 class EngineShare(Report):

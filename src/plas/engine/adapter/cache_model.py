@@ -27,6 +27,8 @@ MAX_SESSION_COUNT = 4096
 TOKEN_RATIO_WINDOW_TOKENS = 200_000
 """The ratio of token counts is a moving average over about this many prompt tokens."""
 MAX_RATIO_TENANT_COUNT = 16
+OUTPUT_RESOLUTION = 0.005
+"""The open requests' outputs are reported in multiples of this share of the cache."""
 
 
 def build_session_id(tenant: str, program_id: str) -> str:
@@ -154,6 +156,11 @@ class CacheModel:
         status.used_cache_tokens = self.count_pinned_tokens()
         if self._context_tokens:
             status.unshared_ratio = status.used_cache_tokens / self._context_tokens
+        # A prediction can exceed the cache. Rounding keeps most tokens from changing the status.
+        output_tokens = min(self.output_tokens, self._cache_tokens - status.used_cache_tokens - 1)
+        unit_tokens = math.ceil(OUTPUT_RESOLUTION * self._cache_tokens)
+        status.output_tokens = max(output_tokens, 0) // unit_tokens * unit_tokens
+        status.used_cache_tokens += status.output_tokens
         if self._evicted:
             status.evicted_programs, self._evicted = list(self._evicted), {}
 

@@ -171,8 +171,7 @@ class ServerEngine:
         is_start = request.first_step is None and bool(chunk.choices) and not self._is_generic
         if completion.token_count > earlier_tokens or is_start:
             if not attempt.is_streamed:
-                decode_s = completion.token_count * self.requests.predict_decode_step_s()
-                attempt.record_progress(max(request.sent_at, now - decode_s))
+                attempt.record_progress(self.requests.estimate_first_token_time(request, now))
                 attempt.progressed_at = now
             attempt.record_progress(now)
             self.requests.record_tokens(request, now)

@@ -223,6 +223,14 @@ class OpenRequests:
             return 1 + int(self._step_count - request.first_step), self._updated_at
         return request.attempt.count_decode_tokens(), request.received_at
 
+    def estimate_first_token_time(self, request: OpenRequest, now: float) -> float:
+        """Count back from the end of an opaque request, by the mean predicted step of its life."""
+        self.update_predictions(now)
+        step_s = self.predict_decode_step_s()
+        if request.first_step is not None and (steps := self._step_count - request.first_step) > 1:
+            step_s = (now - request.first_token_at) / steps
+        return max(request.sent_at, now - request.attempt.output.completion.token_count * step_s)
+
     def bound_context_tokens(self, now: float) -> int:
         """Return the most cache tokens that the requests can hold, if they share none."""
         self.update_predictions(now)
