@@ -63,7 +63,7 @@ def test_percentiles_use_the_nearest_rank():
 )
 def test_unadmitted_programs_rank_above_all_others_in_each_group(unadmitted_count, expected):
     counts = [{2.0: 90, 9.0: 10}, {2.0: 90, 9.0: 10}, {}, {}]
-    groups = summarize_slowdowns([ShardActivity({}, {}, counts, unadmitted_count, [])])
+    groups = summarize_slowdowns([ShardActivity({}, {}, counts, unadmitted_count)])
     assert [(group["p50"], group["p99"]) for group in groups] == [expected] * 2 + [(None, None)] * 2
 
 

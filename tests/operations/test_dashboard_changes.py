@@ -51,7 +51,7 @@ def test_a_resize_shows_a_notice_and_no_failure_or_new_demand(start_cluster, pag
         assert max(summary["desired_engine_count"] for summary in summaries) <= 4
         expect(get_total(page, "Engines serving")).to_have_text(str(engine_count))
         expect(page.get_by_role("status")).to_have_text("All shards serving")
-        expect(page.locator("#engine-summary")).to_have_text("the busiest")
+        expect(page.locator("#engine-summary")).to_have_text(re.compile(r"^\d+ of \d+ rows shown$"))
     assert page.locator("#events .failing").all_inner_texts() == []
 
     page.route(

@@ -128,7 +128,7 @@ def test_a_session_in_two_models_is_one_program(tmp_path, page):
             reply = fleet.send_chat(model, messages, {"X-Session-Id": "session"})
             messages += [reply.json()["choices"][0]["message"], *build_messages()]
         open_dashboard(page, url)
-        expect(page.locator("#programs button")).to_have_count(1)
+        expect(page.locator("#programs td button")).to_have_count(1)
         look_up_program(page, "session")
         expect(page.locator("#timeline-summary")).to_contain_text("11 calls")
         expect(page.locator("#timeline-chart rect.blue")).to_have_count(11)

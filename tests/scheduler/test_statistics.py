@@ -6,7 +6,7 @@ from plas.gateway.operations.shard_states import compute_utilization
 from plas.protocol import calls
 from plas.protocol.routing import build_program_key
 from plas.scheduler.core.state import Program
-from plas.scheduler.pools import statistics
+from plas.scheduler.pools import program_rows
 from plas.scheduler.server.stats_reply import build_stats
 
 
@@ -83,7 +83,7 @@ def test_a_waiting_program_counts_with_its_delay_so_far(harness):
     harness.submit("c1")
     harness.advance(460, harness.host)  # The engine reports no progress.
     [slowdown] = read_stats(harness).activity.slowdown_counts[0]
-    assert slowdown == pytest.approx(460 / statistics.MAX_REPORT_INTERVAL_S, rel=0.05)
+    assert slowdown == pytest.approx(460 / program_rows.MAX_REPORT_INTERVAL_S, rel=0.05)
 
 
 def test_calls_are_recorded_only_while_a_recorder_polls(harness):

@@ -18,6 +18,8 @@ from plas.protocol.multiplex import ConnectionId
 from plas.protocol.statistics import (
     EngineStats,
     Histograms,
+    ProgramQuery,
+    ProgramRankings,
     RecordedCalls,
     RejectionCursor,
     ShardActivity,
@@ -283,6 +285,7 @@ class GetStats(Message):
     """If set, the shard records completed calls, and returns those from this offset on."""
     rejection_cursor: RejectionCursor | None = None
     """If set, the reply has the rejections from this position on."""
+    program_query: ProgramQuery | None = None
 
 
 class GetUsage(Message):
@@ -517,6 +520,8 @@ class ShardStats(Reply):
 
     Calls and engines count in their own model, and a program in that of its first call.
     """
+    programs: ProgramRankings | None = None
+    """The answer to `GetStats.program_query`. The items of `pools` have none."""
 
     def list_pools(self) -> list["ShardStats"]:
         """Return the statistics of each model that the shard serves."""

@@ -3,10 +3,12 @@
 None of it is durable, and none of it contains prompt or output text.
 """
 
+import heapq
 import math
 from bisect import bisect_left
 from collections.abc import Callable, Iterable
-from typing import Literal, Self, TypeVar
+from operator import attrgetter
+from typing import Any, Literal, Self, TypeVar
 
 import msgspec
 
@@ -18,18 +20,22 @@ LOAD_WINDOW_S = 15
 """For the utilization, and for the rejections that make a shard count as overloaded."""
 TENANT_WINDOW_S = 60
 SLOWDOWN_WINDOW_S = 300
+ENGINE_WINDOW_S = 300
 REJECTION_WINDOW_S = 1800
 
 CALL_COUNT_BOUNDS = (5, 20, 99)
 CALL_COUNT_LABELS = ("1-5", "6-20", "21-99", "100+")
 """Programs are grouped by their number of calls. The last group has no upper bound."""
 SLOWDOWN_RESOLUTION = 1.02
+MAX_PROGRAM_ROWS = 50
 MAX_TRACKED_TENANTS = 1024
 """Clients choose their tenants if authentication is off, so each table of tenants has a limit."""
 OTHER_TENANTS = ""
 """The key under which a table sums the tenants beyond `MAX_TRACKED_TENANTS`."""
 BATCH_REASON = "batch_capacity"
 """The reason of each rejection of a batch program for load."""
+SERVER_FAILURE_PREFIX = "the server failed: "
+"""Starts the cause of an attempt that counts as an error of its engine even if it is `aborted`."""
 
 ShardState = Literal["serving", "overloaded", "no_engines", "store_unavailable"]
 
@@ -107,6 +113,26 @@ class EngineStats(msgspec.Struct, array_like=True, gc=False):
     """Those of all shards that share the engine."""
 
 
+class EngineTotals(msgspec.Struct, array_like=True, gc=False):
+    """The attempts of one shard that have ended on an engine."""
+
+    completed_count: int = 0
+    decode_tokens: int = 0
+    running_s: float = 0.0
+    """This and `decode_tokens` are of the completed attempts. It is in model seconds."""
+    error_count: int = 0
+    last_error: tuple[float, str] = (0.0, "")
+    """Its Unix time and kind. A server's message is omitted, since it can quote a prompt."""
+
+    def add(self, other: Self) -> None:
+        self.completed_count += other.completed_count
+        self.decode_tokens += other.decode_tokens
+        self.running_s += other.running_s
+        if other.error_count:
+            self.error_count += other.error_count
+            self.last_error = max(self.last_error, other.last_error)
+
+
 class HostStats(msgspec.Struct, array_like=True, gc=False):
     name: str
     incarnation: int
@@ -126,6 +152,8 @@ class TenantStats(msgspec.Struct, gc=False):
     batch_service_us: int = 0
     queued_program_count: int = 0
     """Its batch programs that wait for admission."""
+    prompt_tokens: int = 0
+    output_tokens: int = 0
 
     def add(self, other: Self) -> None:
         self.live_program_count += other.live_program_count
@@ -135,6 +163,8 @@ class TenantStats(msgspec.Struct, gc=False):
         self.admitted_program_count += other.admitted_program_count
         self.batch_service_us += other.batch_service_us
         self.queued_program_count += other.queued_program_count
+        self.prompt_tokens += other.prompt_tokens
+        self.output_tokens += other.output_tokens
 
 
 class TenantRejections(msgspec.Struct, gc=False):
@@ -190,11 +220,49 @@ class ProgramRejections(msgspec.Struct, array_like=True, gc=False):
     """Like `reason`, that of the latest rejection."""
 
 
-class ProgramSummary(msgspec.Struct, gc=False):
+class ProgramRow(msgspec.Struct, gc=False):
+    """Times are model seconds."""
+
     tenant: str
     program_id: str
+    models: tuple[str, ...]
+    state: Literal["in shard", "on engine", "idle", "ended"]
     call_count: int
     service_us: int
+    elapsed_s: float
+    slowdown: float
+    wait_s: float
+    """The longest time for which one of its waiting calls has had no output."""
+
+
+class ProgramOrder(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    column: str
+    """A field of `ProgramRow`."""
+    is_descending: bool
+
+    def select(self, items: Iterable[T], get_value: Callable[[T], Any]) -> list[T]:
+        select_first = heapq.nlargest if self.is_descending else heapq.nsmallest
+        return select_first(MAX_PROGRAM_ROWS, items, key=get_value)
+
+    def select_rows(self, rows: Iterable[ProgramRow]) -> list[ProgramRow]:
+        return self.select(rows, attrgetter(self.column))
+
+
+class ProgramQuery(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    order: ProgramOrder
+    waiting_order: ProgramOrder
+    model: str = ""
+    """Empty for all models."""
+    is_batch: bool = False
+
+
+class ProgramRankings(msgspec.Struct, gc=False):
+    rows: list[ProgramRow]
+    """The first in `ProgramQuery.order` of the live programs, and of the slowest that have left
+    memory within `SLOWDOWN_WINDOW_S`."""
+    waiting_rows: list[ProgramRow]
+    waiting_count: int
+    """The programs with a `wait_s`, of which `waiting_rows` are the first in `waiting_order`."""
 
 
 class BatchLoad(msgspec.Struct, gc=False):
@@ -261,7 +329,8 @@ class ShardActivity(msgspec.Struct, gc=False):
     the programs that have an open call or completed one within `SLOWDOWN_WINDOW_S`."""
     unadmitted_program_count: int
     """Programs that were rejected for load within `SLOWDOWN_WINDOW_S`, and not admitted since."""
-    recent_programs: list[ProgramSummary]
+    engines: dict[str, EngineTotals] = {}
+    """By name, over the last `ENGINE_WINDOW_S`."""
 
 
 class RecordedCall(msgspec.Struct, gc=False):

@@ -50,6 +50,7 @@ from plas.protocol.engines import (
     Outcome,
 )
 from plas.protocol.segments import find_context_overflow
+from plas.protocol.statistics import SERVER_FAILURE_PREFIX
 from plas.protocol.tiers import TierEstimate
 from plas.runtime.config import ClusterConfig
 
@@ -137,7 +138,7 @@ class Enrolment:
             fault = check.result() if check.done() else ServerError("it has been removed")
             for task in (check, subscription, polling, salt_test, *self._count_tasks):
                 task.cancel()
-            reason = f"the server failed: {fault}"
+            reason = f"{SERVER_FAILURE_PREFIX}{fault}"
             self.engine.abandon_attempts(reason, self._host.clock.get_time())
             self._host.remove_engine(self.engine, reason)
             return fault
@@ -297,7 +298,7 @@ class Enrolment:
         budget_tokens = dispatch.sampling.thinking_budget_tokens or 0
         rejection = request.conversation.budget_rejection
         if error := await self._breaker.find_wrong_model(completion, dispatch.variant, answered_at):
-            self._end_attempt(attempt_id, "aborted", f"the server failed: {error}")
+            self._end_attempt(attempt_id, "aborted", f"{SERVER_FAILURE_PREFIX}{error}")
         elif not dispatch.variant and self._model.is_variant(self._info, dispatch.model_name):
             dispatch.variant = dispatch.model_name
             self._end_attempt(attempt_id, "aborted", "a server now lists the requested name")
@@ -429,7 +430,7 @@ class Enrolment:
             if error.is_context_overflow():
                 reason = f"{CONTEXT_OVERFLOW_PREFIX}{error}"  # Agents parse its start.
             elif fault := await self._breaker.find_general_rejection():
-                self._end_attempt(attempt_id, "aborted", f"the server failed: {fault}")
+                self._end_attempt(attempt_id, "aborted", f"{SERVER_FAILURE_PREFIX}{fault}")
                 return
             else:
                 reason = f"the server rejected the request: {error}"
@@ -452,7 +453,9 @@ class Enrolment:
                 outcome: Outcome = "errored" if is_healthy else "interrupted"
                 if (is_full and not is_rejection) or (not is_healthy and not has_run):
                     outcome = "aborted"
-                self._end_attempt(attempt_id, outcome, f"the server failed: {error}", error.status)
+                self._end_attempt(
+                    attempt_id, outcome, f"{SERVER_FAILURE_PREFIX}{error}", error.status
+                )
                 return
             await asyncio.sleep(BUSY_RETRY_INTERVAL_S)
         self._busy_counts[attempt_id] += 1

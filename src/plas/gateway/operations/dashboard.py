@@ -11,10 +11,14 @@ from plas.gateway.identifiers import check_id
 from plas.gateway.operations.collection import QueryCoalescer
 from plas.gateway.operations.history import FleetHistory
 from plas.gateway.operations.overview import OverviewBuilder
-from plas.gateway.operations.scopes import parse_scope
+from plas.gateway.operations.programs import parse_program_query
+from plas.gateway.operations.scopes import get_scope_model, parse_scope
 from plas.gateway.operations.timeline import build_timeline
 
-SCRIPT_MODULES = ("charts", "health", "history", "main", "overview", "tables", "timeline")
+SCRIPT_MODULES = (
+    *("charts", "health", "history", "main", "overview"),
+    *("programs", "sorting", "tables", "timeline"),
+)
 STATIC_FILES = {
     "/dashboard": ("index.html", b"text/html; charset=utf-8"),
     "/dashboard/style.css": ("style.css", b"text/css; charset=utf-8"),
@@ -52,7 +56,9 @@ class Dashboard:
     async def _get_overview(self, exchange: Exchange) -> None:
         gateway = self._gateway
         gateway.authenticator.check_operator(exchange)
-        overview = await self._overviews.fetch_result(parse_scope(gateway, exchange))
+        scope = parse_scope(gateway, exchange)
+        query = parse_program_query(exchange, get_scope_model(gateway.owners.slot_map, scope))
+        overview = await self._overviews.fetch_result((scope, query))
         exchange.respond(200, msgspec.json.encode(overview), headers=HEADERS)
 
     async def _get_timeline(self, exchange: Exchange) -> None:

@@ -9,6 +9,7 @@ from plas.gateway.context import Gateway
 from plas.gateway.operations.cluster_status import build_cluster_status
 from plas.gateway.operations.collection import UsageByShard, collect_usage, list_cell_shards
 from plas.gateway.operations.history import HISTORY_S, FleetHistory
+from plas.gateway.operations.programs import summarize_programs
 from plas.gateway.operations.scopes import (
     Scope,
     get_scope_model,
@@ -31,14 +32,20 @@ from plas.gateway.operations.tables import (
 )
 from plas.protocol.calls import GetStats, ShardUsage
 from plas.protocol.slots import ShardAddress, SlotMap
-from plas.protocol.statistics import REJECTION_WINDOW_S, SLOWDOWN_WINDOW_S, TENANT_WINDOW_S
+from plas.protocol.statistics import (
+    ENGINE_WINDOW_S,
+    REJECTION_WINDOW_S,
+    SLOWDOWN_WINDOW_S,
+    TENANT_WINDOW_S,
+    ProgramQuery,
+)
 from plas.protocol.usage import sum_usage
 from plas.runtime.health import STATE_DESCRIPTIONS, iterate_problems
 
-MAX_RECENT_PROGRAMS = 12
 WINDOWS_S = {
     "history": HISTORY_S,
     "tenants": TENANT_WINDOW_S,
+    "engines": ENGINE_WINDOW_S,
     "rejections": REJECTION_WINDOW_S,
     "slowdowns": SLOWDOWN_WINDOW_S,
 }
@@ -71,11 +78,13 @@ class OverviewBuilder:
         self._last_usage: dict[ShardAddress, ShardUsage] = {}
         """Used for a shard that does not answer, so that the totals never decrease."""
 
-    async def build_overview(self, scope: Scope) -> JsonObject:
-        gateway, history = self._gateway, self._history
+    async def build_overview(self, key: tuple[Scope, ProgramQuery]) -> JsonObject:
+        gateway, history, (scope, query) = self._gateway, self._history, key
         history.watched_at = time.time()
         cells = set(list_scope_cells(gateway.owners.slot_map, scope))
-        detailed_request = GetStats(0, 0, include_engines=True, include_activity=True)
+        detailed_request = GetStats(
+            0, 0, include_engines=True, include_activity=True, program_query=query
+        )
         requests = [
             (address, detailed_request if address[0] in cells else GetStats(0, 0))
             for address in list_cell_shards(gateway, None)
@@ -88,8 +97,7 @@ class OverviewBuilder:
         fleet_shards = observe_shards(slot_map, stats_by_shard)
         shards = select_shards(slot_map, fleet_shards, scope)
         activities = [stats.activity for stats in list_answers(shards) if stats.activity]
-        programs = [program for activity in activities for program in activity.recent_programs]
-        programs.sort(key=lambda program: program.service_us, reverse=True)
+        rankings = [stats.programs for stats in list_answers(fleet_shards) if stats.programs]
         rejections = history.get_rejections(scope).sum_by_tenant(
             cells if scope.kind == "cell" else None, now
         )
@@ -118,11 +126,12 @@ class OverviewBuilder:
             "is_partial": {
                 "call_count": None in usage.values(),
                 "tenants": lacks_history(shards, TENANT_WINDOW_S),
+                "engines": lacks_history(shards, ENGINE_WINDOW_S),
                 "slowdowns": lacks_history(shards, SLOWDOWN_WINDOW_S),
                 "rejections": history.get_rejections(scope).has_gaps(shards, now),
             },
             "engines": summarize_engines(shards, history.observers),
-            "programs": programs[:MAX_RECENT_PROGRAMS],
+            **summarize_programs(query, rankings),
         }
 
     def _count_calls(self, scope: Scope, usage: UsageByShard) -> int | None:

@@ -1,10 +1,10 @@
 """The dashboard's tables of slowdowns, engines and tenants."""
 
-import heapq
 import math
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 from itertools import accumulate
+from statistics import median_high
 from typing import Any
 
 import msgspec
@@ -16,18 +16,20 @@ from plas.protocol.settings import TenantSettings
 from plas.protocol.statistics import (
     CALL_COUNT_LABELS,
     EngineStats,
+    EngineTotals,
     ShardActivity,
     TenantRejections,
     TenantStats,
 )
 
-MAX_BUSY_ENGINES = 10
-MAX_UNHEALTHY_ROWS = 100
+MAX_NAMED_MISSING_ENGINES = 10
+SLOW_ENGINE_RATIO = 0.5
+"""An engine is slow below this share of the median speed of its model's engines."""
 
 JsonObject = dict[str, Any]
 
 
-class EngineRow(msgspec.Struct):
+class EngineRow(msgspec.Struct, gc=False):
     name: str
     state: str
     cell: int
@@ -36,6 +38,19 @@ class EngineRow(msgspec.Struct):
     shard: int | None = None
     running_count: int | None = None
     waiting_count: int | None = None
+    model: str | None = None
+    speed: float | None = None
+    """Relative to the median of its model's engines."""
+    completed_count: int | None = None
+    tokens_per_s: float | None = None
+    """The output of one of its calls, per model second in which the call runs."""
+    error_count: int | None = None
+    last_error: tuple[float, str] | None = None
+
+    def set_totals(self, totals: EngineTotals) -> None:
+        self.completed_count, self.error_count = totals.completed_count, totals.error_count
+        self.tokens_per_s = totals.decode_tokens / totals.running_s if totals.running_s else None
+        self.last_error = totals.last_error if totals.error_count else None
 
 
 def find_percentile(counts: Mapping[float, float], percent: int) -> float | None:
@@ -74,7 +89,18 @@ def summarize_slowdowns(activities: list[ShardActivity]) -> list[JsonObject]:
 def _build_engine_row(cell: int, shard: int, engine: EngineStats) -> EngineRow:
     waiting_count = min(engine.attempt_count, engine.status.waiting_count) if engine.status else 0
     running_count = engine.attempt_count - waiting_count
-    return EngineRow(engine.spec.name, engine.state, cell, 1, shard, running_count, waiting_count)
+    spec = engine.spec
+    return EngineRow(
+        spec.name,
+        engine.state,
+        cell,
+        1,
+        shard,
+        running_count,
+        waiting_count,
+        spec.model,
+        spec.speed,
+    )
 
 
 def _list_engine_rows(
@@ -94,34 +120,54 @@ def _list_engine_rows(
         names = urls_by_host.get(host) or sorted(
             observer.engine_names.get(host, set()) - rows.keys()
         )
-        if host in urls_by_host or len(names) == count <= MAX_BUSY_ENGINES:
+        if host in urls_by_host or len(names) == count <= MAX_NAMED_MISSING_ENGINES:
             missing_rows += [EngineRow(name, "missing", cell) for name in names]
         else:
             missing_rows.append(EngineRow(f"{count} of host {host}", "missing", cell, count))
     return [*missing_rows, *rows.values()]
 
 
+def _compare_speeds(rows: list[EngineRow]) -> None:
+    """Make each `speed` relative, and give the serving engines that are far below 1 their state."""
+    speeds = defaultdict(list)
+    for row in rows:
+        if row.speed:
+            speeds[row.model].append(row.speed)
+    medians = {model: median_high(values) for model, values in speeds.items()}
+    for row in rows:
+        if row.speed:
+            row.speed /= medians[row.model]
+            if row.state == "serving" and row.speed < SLOW_ENGINE_RATIO:
+                row.state = "slow"
+
+
+def _rank_engine(row: EngineRow) -> tuple[int, int, int]:
+    state_rank = {"slow": 1, "draining": 2, "serving": 3}.get(row.state, 0)
+    call_count = (row.running_count or 0) + (row.waiting_count or 0)
+    return state_rank, -(row.error_count or 0), -call_count
+
+
 def summarize_engines(
     shards: list[ObservedShard], observers: Mapping[int, CellObserver]
 ) -> JsonObject:
-    """Return the engines that do not serve, the missing ones first, and the busiest others."""
+    """Return all engines: the missing and slow ones, those with errors, and then the busiest."""
     rows = [
         row
         for cell, cell_shards in group_by_cell(shards).items()
         for row in _list_engine_rows(cell, cell_shards, observers[cell])
     ]
-    others = sorted(
-        (row for row in rows if row.state != "serving"), key=lambda row: row.state == "draining"
-    )
+    totals: defaultdict[str, EngineTotals] = defaultdict(EngineTotals)
+    for stats in list_answers(shards):
+        for name, shard_totals in stats.activity.engines.items() if stats.activity else ():
+            totals[name].add(shard_totals)
+    _compare_speeds(rows)
     state_counts: Counter[str] = Counter()
-    for row in others:
-        state_counts[row.state] += row.engine_count
-    busiest = heapq.nlargest(
-        MAX_BUSY_ENGINES,
-        (row for row in rows if row.state == "serving"),
-        key=lambda row: (row.running_count or 0) + (row.waiting_count or 0),
-    )
-    return {"state_counts": state_counts, "rows": others[:MAX_UNHEALTHY_ROWS] + busiest}
+    for row in rows:
+        if row.state != "missing" or row.name in totals:
+            row.set_totals(totals[row.name])
+        if row.state != "serving":
+            state_counts[row.state] += row.engine_count
+    return {"state_counts": state_counts, "rows": sorted(rows, key=_rank_engine)}
 
 
 def summarize_tenants(
@@ -129,7 +175,7 @@ def summarize_tenants(
     tenant_rejections: Mapping[str, TenantRejections],
     settings: dict[str, TenantSettings],
 ) -> list[JsonObject]:
-    """Return all tenants: those with the most rejected programs, then with the most service."""
+    """Return all tenants: those with the most service, then with the most rejected programs."""
     totals: defaultdict[str, TenantStats] = defaultdict(TenantStats)
     for activity in activities:
         for tenant, stats in activity.tenants.items():
@@ -138,7 +184,7 @@ def summarize_tenants(
     total_service_us = sum(stats.service_us for stats in totals.values()) or 1
     ranked = sorted(
         {*totals, *rejections},
-        key=lambda tenant: (-rejections[tenant].program_count, -totals[tenant].service_us, tenant),
+        key=lambda tenant: (-totals[tenant].service_us, -rejections[tenant].program_count, tenant),
     )
     return [
         msgspec.structs.asdict(totals[tenant])

@@ -109,6 +109,7 @@ class ReportHandler:
         for attempt in sorted(attempts, key=lambda attempt: attempt.program.attained_service_us):
             pool = self._get_pool(attempt)
             pool.counters.attempts_lost += 1
+            pool.statistics.record_failure(attempt.engine, None, now)
             # Only a real server's host reads the call's text.
             if attempt.engine and attempt.engine.spec.is_server:
                 pool.runnable_calls.record_loss(attempt, now)
@@ -170,8 +171,9 @@ class ReportHandler:
         elif call is not None and report.finish_reason == PREEMPTED_CAUSE:
             call.wait_started_at = now
         charge_us = compute_charge_us(report, attempt.record.ceiling_us)
-        if report.outcome == "lost":
-            pool.counters.attempts_lost += 1
+        if report.outcome != "completed":
+            pool.counters.attempts_lost += report.outcome == "lost"
+            pool.statistics.record_failure(engine, report, now)
         if report.outcome in LOSS_OUTCOMES:
             pool.runnable_calls.record_loss(attempt, now)
         # A server that works can repeat the output at once, as it does if its default is greedy.

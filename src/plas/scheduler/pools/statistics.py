@@ -1,7 +1,9 @@
 """Collects a pool's histograms, rejections and recent activity. No decision depends on them."""
 
+import heapq
 from bisect import bisect_left
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
+from itertools import count
 
 import msgspec
 
@@ -11,15 +13,20 @@ from plas.protocol.statistics import (
     CALL_COUNT_BOUNDS,
     CALL_COUNT_LABELS,
     LOAD_WINDOW_S,
+    MAX_PROGRAM_ROWS,
+    SERVER_FAILURE_PREFIX,
     SLOWDOWN_WINDOW_S,
+    EngineTotals,
     Histogram,
+    ProgramRow,
     TenantStats,
     get_tenant_entry,
     is_overload,
     round_slowdown,
 )
 from plas.scheduler.core.rejection_log import MAX_REJECTED_PROGRAMS, RejectionLog
-from plas.scheduler.core.state import CallPhase, OpenCall, Program
+from plas.scheduler.core.state import EngineHandle, OpenCall, Program
+from plas.scheduler.pools.program_rows import build_row, create_column_getters, estimate_slowdown
 
 # By default, a wait ends in a promotion after 450 s, and the progress bound is 900 s.
 CALL_BOUNDS_S = (
@@ -28,8 +35,11 @@ CALL_BOUNDS_S = (
 )
 SLOWDOWN_BOUNDS = (1.1, 1.25, 1.5, 2, 2.5, 3, 4, 6, 10, 20, 50, 100, 300, 1000)
 INTERVAL_S = 5.0
-MAX_REPORT_INTERVAL_S = 60.0
-"""Model seconds within which a call that generates tokens reports its progress."""
+_IDLE_GETTERS = create_column_getters(lambda _: 0.0, 0.0)
+"""Only the columns of a program with an open call depend on the arguments."""
+
+SlowestPrograms = list[tuple[float, str, int, ProgramRow]]
+"""A heap by slowdown. The program's key and a serial number make each item unique."""
 
 
 class Interval(msgspec.Struct):
@@ -48,39 +58,14 @@ class Interval(msgspec.Struct):
     """Requests that were rejected for load, by reason."""
     unadmitted_program_count: int = 0
     """Programs whose latest request was rejected for load in this interval."""
+    engines: defaultdict[str, EngineTotals] = msgspec.field(
+        default_factory=lambda: defaultdict(EngineTotals)
+    )
+    slowest_programs: tuple[SlowestPrograms, ...] = msgspec.field(default_factory=lambda: ([], []))
+    """Of the interactive programs that left memory, and of the batch programs."""
 
     def get_tenant(self, tenant: str) -> TenantStats:
         return get_tenant_entry(self.tenants, tenant, TenantStats)
-
-
-def estimate_slowdown(program: Program) -> float | None:
-    """Return the program's elapsed time, rejections included, over its time on an idle fleet."""
-    elapsed_s = program.last_active_at - program.admitted_at
-    if elapsed_s <= program.delay_s or program.is_deleted:
-        return None
-    return (program.rejected_s + elapsed_s) / (elapsed_s - program.delay_s)
-
-
-def estimate_open_slowdown(program: Program, mean_call_s: float, now: float) -> float:
-    """Return the slowdown if the program's open calls wait no more, and are its last ones.
-
-    They are taken to run for `mean_call_s`, unless they have already run for longer.
-    """
-    open_s = now - program.last_active_at
-    calls = (call for call in program.open_calls.values() if call.phase is not CallPhase.BLOCKED)
-    waited_s = min(open_s, min((_compute_known_wait_s(call, now) for call in calls), default=0.0))
-    delay_s = program.delay_s + waited_s
-    alone_s = max(0.0, program.last_active_at - program.admitted_at - program.delay_s)
-    alone_s += max(open_s - waited_s, mean_call_s)
-    return 1 + (program.rejected_s + delay_s) / alone_s
-
-
-def _compute_known_wait_s(call: OpenCall, now: float) -> float:
-    times = call.sum_phase_times(now)
-    return max(
-        times.shard_queue_s + times.earlier_queue_s,
-        now - call.wait_started_at - MAX_REPORT_INTERVAL_S,
-    )
 
 
 def get_size_group(program: Program) -> int:
@@ -104,6 +89,7 @@ class PoolStatistics:
         """A moving average of the time for which a completed call ran on its engine."""
         self._counters = counters
         self._ticked_at = now
+        self._serial_numbers = count()
         self._intervals = deque([Interval(now, 0)], maxlen=round(SLOWDOWN_WINDOW_S / INTERVAL_S))
 
     def tick(self, now: float, total_speed: float) -> None:
@@ -148,8 +134,17 @@ class PoolStatistics:
         self._intervals[-1].get_tenant(program.tenant).admitted_program_count += 1
 
     def record_completion(self, call: OpenCall, result: Call, report: Finished, now: float) -> None:
-        tenant = self._intervals[-1].get_tenant(call.program.tenant)
+        interval = self._intervals[-1]
+        tenant, engine = (
+            interval.get_tenant(call.program.tenant),
+            interval.engines[call.engine_name],
+        )
         tenant.service_us += report.service_us
+        tenant.prompt_tokens += result.prompt_tokens
+        tenant.output_tokens += result.output_tokens
+        engine.completed_count += 1
+        engine.decode_tokens += report.decode_tokens
+        engine.running_s += report.engine_s - report.queue_s
         if result.is_batch:
             tenant.batch_service_us += report.service_us
             self._counters.batch_calls_completed += 1
@@ -164,10 +159,34 @@ class PoolStatistics:
             self.time_to_first_token.observe(first_token_s / time_scale)
         self.mean_call_s += 0.01 * (max(report.engine_s - report.queue_s, 0.01) - self.mean_call_s)
 
+    def record_failure(
+        self, engine: EngineHandle | None, report: Finished | None, now: float
+    ) -> None:
+        """Count a failed attempt if its engine is the cause. A lost host has no `report`."""
+        if report is None or report.outcome == "lost":
+            kind = "lost"
+        elif report.outcome in ("errored", "interrupted") or (
+            report.outcome == "aborted" and report.finish_reason.startswith(SERVER_FAILURE_PREFIX)
+        ):
+            kind = f"status {report.error_status}" if report.error_status else "no valid response"
+        else:
+            return
+        if engine is not None:
+            totals = self._intervals[-1].engines[engine.spec.name]
+            totals.error_count += 1
+            totals.last_error = now / self.time_scale, kind
+
     def record_program_end(self, program: Program) -> None:
         """Count the slowdown of a program that has finished or left memory while idle."""
         slowdown = estimate_slowdown(program)
-        if slowdown is None or program.is_batch:
+        if slowdown is None:
+            return
+        slowest = self._intervals[-1].slowest_programs[program.is_batch]
+        if (has_capacity := len(slowest) < MAX_PROGRAM_ROWS) or slowdown > slowest[0][0]:
+            row = build_row(program, _IDLE_GETTERS)
+            push = heapq.heappush if has_capacity else heapq.heapreplace
+            push(slowest, (slowdown, program.key, next(self._serial_numbers), row))
+        if program.is_batch:
             return
         group = get_size_group(program)
         self.program_slowdowns[group].observe(slowdown)

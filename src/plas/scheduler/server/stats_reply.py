@@ -2,25 +2,24 @@
 
 from collections import Counter
 from collections.abc import Sequence
-from itertools import islice
 from operator import attrgetter
 from typing import Literal
 
 import msgspec
 
 from plas.protocol.calls import GetStats, ShardStats
-from plas.protocol.routing import get_public_id
 from plas.protocol.statistics import (
     CALL_COUNT_LABELS,
+    ENGINE_WINDOW_S,
     LOAD_WINDOW_S,
     SLOWDOWN_WINDOW_S,
     TENANT_WINDOW_S,
     BatchLoad,
     EngineStats,
+    EngineTotals,
     Histogram,
     Histograms,
     HostStats,
-    ProgramSummary,
     ShardActivity,
     ShardLoad,
     StoreStatus,
@@ -33,14 +32,10 @@ from plas.scheduler.core.shard import Shard
 from plas.scheduler.core.state import EngineHandle
 from plas.scheduler.pools.engines import sum_speeds
 from plas.scheduler.pools.pool import ModelPool, sum_counters
-from plas.scheduler.pools.statistics import (
-    Interval,
-    estimate_open_slowdown,
-    estimate_slowdown,
-    get_size_group,
-)
+from plas.scheduler.pools.program_rows import estimate_open_slowdown, estimate_slowdown
+from plas.scheduler.pools.statistics import Interval, get_size_group
+from plas.scheduler.server.program_ranking import rank_programs
 
-RECENT_PROGRAM_COUNT = 20
 MAX_SAMPLED_PROGRAMS = 1000
 STORE_TIMEOUT_S = 2.0
 """Wall seconds without an answer to a heartbeat or a commit that make the store unavailable."""
@@ -66,6 +61,8 @@ def build_stats(
         scopes = (_Scope(shard, pool, now) for pool in served_pools)
         stats.pools = [scope.build_stats(request, owner, has_store) for scope in scopes]
     stats.load.store = store_status
+    if request.program_query is not None:
+        stats.programs = rank_programs(shard, request.program_query, now)
     if request.recording_offset is not None:
         stats.recorded_calls = statistics.recorder.read_calls(request.recording_offset, now)
     return stats
@@ -193,21 +190,21 @@ class _Scope:
         )
 
     def _collect_activity(self) -> ShardActivity:
-        newest_first = reversed(self._shard.programs.live.values())
-        programs = (item for item in newest_first if any(map(self._covers, item.members)))
         intervals = self._list_intervals(SLOWDOWN_WINDOW_S)
         return ShardActivity(
             tenants=self._sum_tenants(),
             rejected_tenants=self._rejection_log.list_tenants(self._unix_s),
             slowdown_counts=self._count_slowdowns(intervals),
             unadmitted_program_count=sum(item.unadmitted_program_count for item in intervals),
-            recent_programs=[
-                ProgramSummary(
-                    p.tenant, get_public_id(p.program_id), p.call_count, p.attained_service_us
-                )
-                for p in islice(programs, RECENT_PROGRAM_COUNT)
-            ],
+            engines=self._sum_engines(),
         )
+
+    def _sum_engines(self) -> dict[str, EngineTotals]:
+        window = Interval(self._now, 0)
+        for interval in self._list_intervals(ENGINE_WINDOW_S):
+            for name, totals in interval.engines.items():
+                window.engines[name].add(totals)
+        return dict(window.engines)
 
     def _sum_tenants(self) -> dict[str, TenantStats]:
         window = Interval(self._now, 0)

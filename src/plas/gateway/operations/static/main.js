@@ -4,7 +4,7 @@ import { formatDuration, getElement } from "./charts.js";
 import { drawHealth } from "./health.js";
 import { extendHistory } from "./history.js";
 import { drawOverview } from "./overview.js";
-import { drawTenants } from "./tables.js";
+import { encodeProgramQuery } from "./programs.js";
 import { drawTimeline } from "./timeline.js";
 
 const POLL_INTERVAL_MS = 1500;
@@ -15,6 +15,7 @@ let receivedAtMs = null;
 let lastError = "";
 let lastOverview = null;
 let selectedProgram = null;
+let pollTimer = null;
 
 async function fetchJson(name, parameters) {
   const url = new URL(`${name}?${new URLSearchParams(parameters)}`, import.meta.url);
@@ -34,19 +35,29 @@ function drawStaleness() {
 }
 
 async function pollOverview() {
-  const selector = getElement("scope"), scope = selector.value;
+  const selector = getElement("scope"), scope = selector.value, programQuery = encodeProgramQuery();
+  const isCurrent = () => scope === selector.value && programQuery === encodeProgramQuery();
+  pollTimer = null;
   try {
-    const overview = await fetchJson("overview", scope);
+    const overview = await fetchJson("overview", `${scope}&${programQuery}`);
     [receivedAtMs, lastError] = [Date.now(), ""];
     lastOverview = extendHistory(scope, overview);
-    if (scope === selector.value) drawOverview(lastOverview, selectProgram);
+    if (isCurrent()) drawOverview(lastOverview);
   } catch (error) {
     lastError = error.name === "TimeoutError" ? "" : error.message;
     // A resize has removed the cell, or the model is retired.
     if (["invalid_cell", "model_not_found"].includes(error.cause)) selector.value = "";
   }
   drawStaleness();
-  setTimeout(pollOverview, POLL_INTERVAL_MS);
+  pollTimer = setTimeout(pollOverview, isCurrent() ? POLL_INTERVAL_MS : 0);
+}
+
+/** Applies a changed selection at once. A poll that is in flight repeats itself instead. */
+function refreshOverview() {
+  if (lastOverview) drawOverview(lastOverview);
+  if (pollTimer === null) return;
+  clearTimeout(pollTimer);
+  pollOverview();
 }
 
 /** Redraws the timeline of `program` until it has finished or another program is selected. */
@@ -73,7 +84,13 @@ function selectProgram(tenant, programId) {
   pollTimeline(selectedProgram);
 }
 
-getElement("tenant-filter").addEventListener("input", () => lastOverview && drawTenants(lastOverview));
+getElement("tenant-filter").addEventListener("input", () => lastOverview && drawOverview(lastOverview));
+for (const id of ["scope", "service-class"]) getElement(id).addEventListener("change", refreshOverview);
+document.addEventListener("sort", refreshOverview);
+document.addEventListener("program", ({ detail }) => {
+  selectProgram(...detail);
+  getElement("program-form").scrollIntoView({ block: "nearest" });
+});
 getElement("program-form").addEventListener("submit", (event) => {
   event.preventDefault();
   selectProgram(getElement("tenant").value, getElement("program-id").value);

@@ -5,7 +5,8 @@ import {
   markCount, markRatio,
 } from "./charts.js";
 import { drawHealth, listNotices } from "./health.js";
-import { describeGap, drawEngines, drawEvents, drawParts, drawPrograms, drawTenants, formatTotal } from "./tables.js";
+import { drawPrograms } from "./programs.js";
+import { describeGap, drawEngines, drawEvents, drawParts, drawTenants, formatTotal } from "./tables.js";
 
 function drawHeader(overview) {
   const { cells, models, cluster } = overview;
@@ -54,8 +55,11 @@ function drawTotals(overview) {
   const hitRate = formatPercent(promptTokens ? sumSamples("cached_tokens") / promptTokens : null);
   const utilization = markRatio(formatPercent(summary.utilization), summary.has_partial_utilization);
   const missing = summary.missing_engine_count ? `, ${formatTotal(summary, summary.missing_engine_count)} missing` : "";
+  const describeEngines = (count, text) => (count ? `, ${formatCount(count)} ${text}` : "");
+  const slow = describeEngines(overview.engines.state_counts.slow, "slow");
+  const failing = describeEngines(overview.engines.rows.filter((row) => row.error_count).length, "with errors");
   const totals = [
-    ["Engines serving", formatTotal(summary, summary.engine_count), describeHeadroom(summary) + missing],
+    ["Engines serving", formatTotal(summary, summary.engine_count), describeHeadroom(summary) + missing + slow + failing],
     ["Utilization", summary.engine_count === null ? UNKNOWN : utilization,
       summary.batch_utilization ? `of capacity, ${formatPercent(summary.batch_utilization)} batch` : "of capacity"],
     ["Live programs", formatTotal(summary, summary.live_program_count),
@@ -105,9 +109,7 @@ function drawSlowdownPanel(overview) {
     + (unadmittedCount ? `Rejected programs that are not admitted yet count as ∞: ${formatCount(unadmittedCount)}.` : "");
 }
 
-/** `selectProgram(tenant, programId)` is called when the user clicks a listed program. */
-export function drawOverview(overview, selectProgram) {
-  const panels = [drawHeader, drawTotals, drawCharts, drawSlowdownPanel, drawTenants, drawParts, drawEngines, drawEvents];
+export function drawOverview(overview) {
+  const panels = [drawHeader, drawTotals, drawCharts, drawSlowdownPanel, drawTenants, drawPrograms, drawParts, drawEngines, drawEvents];
   for (const draw of panels) draw(overview);
-  drawPrograms(overview, selectProgram);
 }
