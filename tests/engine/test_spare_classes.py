@@ -60,11 +60,25 @@ def test_foreground_call_takes_the_cache_of_batch_requests():
     harness = Harness(max_num_seqs=8)
     for attempt_id in range(1, 4):
         prompt = pack_segment(attempt_id, 20_000)
-        harness.dispatch_call(attempt_id, prompt=prompt, priority=BATCH_PRIORITY)
+        harness.dispatch_call(
+            attempt_id, prompt=prompt, priority=BATCH_PRIORITY, is_streaming=False
+        )
+        harness.advance_time(1)
     harness.dispatch_call(4, prompt=pack_segment(4, 30_000), priority=FOREGROUND_PRIORITY)
     assert list_aborted_ids(harness) == []
     harness.dispatch_call(5, prompt=pack_segment(5, 40_000), priority=FOREGROUND_PRIORITY)
     assert (sorted(harness.open_requests), list_aborted_ids(harness)) == ([1, 4, 5], [3, 2])
+
+
+def test_batch_request_waits_while_the_server_has_a_long_prefill():
+    harness = Harness(max_num_seqs=8)
+    for attempt_id in (1, 2):
+        prompt = pack_segment(attempt_id, 20_000)
+        harness.dispatch_call(attempt_id, prompt=prompt, priority=BATCH_PRIORITY)
+    assert list(harness.open_requests) == [1]
+    harness.generate_tokens(1, 1)
+    harness.advance_time(0.1)
+    assert list(harness.open_requests) == [1, 2]
 
 
 def test_started_batch_stream_keeps_its_slot():

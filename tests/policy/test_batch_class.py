@@ -7,9 +7,9 @@ from plas.protocol.settings import Limits, TenantSettings
 from tests.policy.policy_harness import LONG_PROGRAM_US, THRESHOLD_S, PlasFleet
 
 
-def submit_batch_call(fleet, program_id, tokens, tenant="batch", service_us=0):
+def submit_batch_call(fleet, program_id, tokens, tenant="batch", service_us=0, **options):
     fleet.add_program(program_id, tenant, attained_service_us=service_us, is_batch=True)
-    return fleet.submit_call(program_id, tokens)
+    return fleet.submit_call(program_id, tokens, **options)
 
 
 def admit_batch_programs(fleet, tokens, tenant="batch"):
@@ -125,9 +125,15 @@ def test_published_bound_covers_the_slots_of_batch_programs():
     assert fleet.policy.get_worst_case_bound_s() >= bound_s + 0.5 * call_count
 
 
-@pytest.mark.parametrize(("slot_count", "expected_count"), [(1, 1), (4, 3), (32, 30)])
-def test_batch_calls_leave_slots_of_a_real_server_free(slot_count, expected_count):
+@pytest.mark.parametrize(
+    ("slot_count", "is_long_stream", "expected_count"),
+    [(1, True, 1), (4, True, 3), (32, True, 30), (32, False, 31)],
+)
+def test_batch_calls_leave_slots_of_a_real_server_free(slot_count, is_long_stream, expected_count):
     fleet = PlasFleet(0)
     fleet.add_engine(0, max_num_seqs=slot_count, is_server=True, can_preempt=False)
-    calls = [submit_batch_call(fleet, f"b{index}", 100) for index in range(40)]
+    calls = [
+        submit_batch_call(fleet, f"b{index}", 100, is_long_stream=is_long_stream)
+        for index in range(40)
+    ]
     assert len(list_bound(fleet, calls)) == expected_count

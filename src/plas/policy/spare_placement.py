@@ -16,7 +16,7 @@ from plas.policy.views import OpenCall
 from plas.protocol.priority import BATCH, EXCESS, Priority, PriorityClass
 
 RESERVED_SLOT_SHARE = 1 / 16
-"""This share of a real server's slots stays free, because a stream cannot be preempted."""
+"""Streams leave this share of a real server's slots free, because they cannot be aborted."""
 BATCH_MARGIN = 0.27
 EXCESS_MARGIN = 1.42
 """These calls may lengthen steps by this many overheads beyond `slowdown_target`."""
@@ -117,9 +117,11 @@ class SparePlacement:
             return False
         expects_others = bool(self._monitor.tenants.by_name)
         call_count = load.call_count + load.spare_call_count
-        reserved_count = 0.0 if load.spec.can_preempt else RESERVED_SLOT_SHARE * load.slot_count
-        # A small server keeps a slot free only while the shard has interactive tenants.
-        reserved_count = math.ceil(reserved_count) if expects_others else int(reserved_count)
+        # Other requests, and streams on a small server, leave one slot if anybody can need it.
+        reserved_count = max(
+            int(RESERVED_SLOT_SHARE * load.slot_count) * call.is_streaming, expects_others
+        )
+        reserved_count *= not load.spec.can_preempt
         if call_count >= max(load.slot_count - reserved_count, 1) or load.excludes_call(call):
             return False
         if call_count == load.other_call_count:

@@ -13,6 +13,9 @@ from plas.policy import batching
 
 ADVANCE_STEPS = 16
 """A prefill can use the budget of this many future steps."""
+MAX_SPARE_PREFILL_S = 0.1
+"""An excess or batch request waits while the server has this much to prefill. The steps of a
+foreground request that arrives later are then long for only a moment."""
 MAX_CACHED_HOLD_S = 1.0
 """The server can evict the context of a held request, and a recompute costs more than it saves."""
 
@@ -36,6 +39,10 @@ class Pacer:
         is_foreground = request.token_interval_s < math.inf
         if is_foreground or not requests.by_attempt or batching.is_overdue(request, now):
             return True
+        if request.level >= batching.EXCESS_LEVEL:
+            prefill_s = sum(map(requests.predict_prefill_s, requests.prefilling.values()))
+            if prefill_s > MAX_SPARE_PREFILL_S:
+                return False
         match = requests.cache.match_prompt(attempt.dispatch, now)
         is_cached = 2 * match.cached_tokens > match.prompt_tokens
         if is_cached and now - attempt.arrived_at >= MAX_CACHED_HOLD_S:
