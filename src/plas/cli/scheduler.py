@@ -154,6 +154,7 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
             server.run_pacing(),
             server.balancing.link.run(),
             server.poll_store_status(),
+            server.traces.run(),
             LogPurger(store, server.shards, server.slot_maps).run(),
             position_file.run_updates(),
         )
@@ -180,3 +181,4 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
         server.close_connections()
         position_file.close()
         await store.close()
+        await server.traces.close()

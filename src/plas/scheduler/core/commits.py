@@ -12,6 +12,7 @@ from plas.protocol.usage import UsageRecord
 from plas.scheduler.core.reads import PendingRead, ReadQueue
 from plas.scheduler.core.state import Program, Waiter
 from plas.scheduler.log.records import PACKED_LOCATION, CallRecord, CallSummary, PromptLocation
+from plas.scheduler.tracing.records import TraceRecord
 from plas.store.interface import (
     MAX_READ_BYTES,
     TOMBSTONE_STATUSES,
@@ -92,6 +93,7 @@ class Transaction(msgspec.Struct):
     moved_rows: MovedRows | None = None
     call_keys: dict[str, list[bytes]] = {}
     """The new rows of the call index, by program."""
+    trace_records: list[TraceRecord] = []
 
     def is_empty(self) -> bool:
         return not (self.programs or self.replies or self.commands or self.usage)
@@ -120,6 +122,8 @@ class CommitQueue:
     def __init__(self, last_commit_number: int) -> None:
         self.transaction = Transaction(last_commit_number + 1)
         self.completed_number = last_commit_number
+        self.trace_sink: list[TraceRecord] | None = None
+        """Receives the `trace_records` of each commit. Without it, none are built."""
         self._messages: Messages = []
         self.in_flight: deque[Transaction] = deque()
         """The transactions whose batches the store is committing, oldest first."""
@@ -247,6 +251,8 @@ class CommitQueue:
         """Call this once `transaction` is committed."""
         self.completed_number = transaction.number
         self._messages += transaction.replies
+        if self.trace_sink is not None:
+            self.trace_sink += transaction.trace_records
 
     def take_messages(self) -> Messages:
         messages, self._messages = self._messages, []

@@ -47,6 +47,7 @@ from plas.scheduler.log.purge import LogPurge
 from plas.scheduler.log.records import CallSummary
 from plas.scheduler.pools.pool import ModelPool
 from plas.scheduler.pools.registry import ModelPools
+from plas.scheduler.tracing.records import build_call_trace
 
 MAX_AVOIDED_ENGINES = 4
 
@@ -131,7 +132,10 @@ class Lifecycle:
         self._log_purge.record_deletion(program.tenant)
         for call in program.open_calls.values():
             pool = self._pools[call.member.model]
-            _record_usage(pool, program, describe_open_call(call, now), now)
+            result = describe_open_call(call, now)
+            result.status = "cancelled"
+            _record_usage(pool, program, result, now)
+            self._trace_call(call, result, None, now)
             pool.counters.calls_cancelled += 1
         if program.is_live:
             self._withdraw_program(program, now)
@@ -251,6 +255,7 @@ class Lifecycle:
             program.delay_s += elapsed_s - alone_s
         self._pools[call.member.model].statistics.record_completion(call, result, report, now)
         self._recorder.record_call(call, result, now)
+        self._trace_call(call, result, report.first_token_s, now)
         if program.is_inferred:
             if record.ends_program:
                 call.member.awaits_tool_results = bool(report.tool_calls)
@@ -272,7 +277,15 @@ class Lifecycle:
         result = describe_open_call(call, now)
         result.status, result.text = status, call.record.text
         result.error, result.error_status = error, error_status
+        self._trace_call(call, result, None, now)
         return self._finalize(call, result, b"", now)
+
+    def _trace_call(
+        self, call: OpenCall, result: Call, first_token_s: float | None, now: float
+    ) -> None:
+        if self._commits.trace_sink is not None:
+            record = build_call_trace(call, result, first_token_s, now)
+            self._commits.transaction.trace_records.append(record)
 
     def _finalize(
         self, call: OpenCall, result: Call, output_segment: bytes, now: float

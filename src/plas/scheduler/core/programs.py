@@ -24,6 +24,7 @@ from plas.scheduler.log.records import (
 from plas.scheduler.log.retention_clock import RetentionClock
 from plas.scheduler.log.writer import LogWriter
 from plas.scheduler.pools.registry import ModelPools
+from plas.scheduler.tracing.records import build_program_trace
 from plas.store.interface import TOMBSTONE_STATUSES, ProgramStatus, StoredProgram
 
 MEAN_IDLE_HISTORY_BYTES = 64 << 10
@@ -96,6 +97,7 @@ def restore_program(
         deleted_part_hashes=record.deleted_part_hashes,
         deleted_indexes=record.deleted_indexes,
         is_batch=record.is_batch,
+        has_root_span=record.has_root_span,
     )
 
 
@@ -280,6 +282,9 @@ class Programs:
     def unload(self, program: Program, now: float) -> None:
         """Write the program's row in the next commit, and remove the program from memory."""
         if program.is_live:
+            if self._commits.trace_sink is not None and not program.open_calls:
+                self._commits.transaction.trace_records.append(build_program_trace(program, now))
+                program.has_root_span = True
             program.is_live = False
             del self.live[program.key]
             self._remove_idle(program)

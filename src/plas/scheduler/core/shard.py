@@ -68,6 +68,7 @@ from plas.scheduler.resize.exports import Exporter
 from plas.scheduler.resize.imports import Importer
 from plas.scheduler.resize.slot_guard import SlotGuard
 from plas.scheduler.resize.stale_programs import StalePrograms
+from plas.scheduler.tracing.records import TraceRecord
 from plas.store.interface import Acquisition, Batch, ReadResult
 
 
@@ -97,6 +98,7 @@ class Shard:
         create_policy: PolicyFactory,
         usage_origin: int = 0,
         guard: SlotGuard | None = None,
+        trace_sink: list[TraceRecord] | None = None,
     ) -> None:
         """`usage_origin` must be random. A log that already has an origin keeps its own."""
         self.index = index
@@ -108,6 +110,7 @@ class Shard:
         self._ticked_at = now
         self._guard = guard
         self._commits = commits = CommitQueue(self.commit_number)
+        commits.trace_sink = trace_sink
         self.hosts = HostLinks(index, self.epoch, commits, usage_origin)
         replay = Replay(acquisition.records if acquisition else ())
         record = replay.shard or ShardRecord(usage_origin - 1, "")

@@ -175,6 +175,8 @@ class Program(msgspec.Struct, gc=False, eq=False):
     """If `is_deleted`, the status and the state of its row."""
     is_batch: bool = False
     """Its service class, which the admission of its first call fixes."""
+    has_root_span: bool = False
+    """Whether the root of its trace has been reported, which happens only once."""
 
     def get_member(self, model: str = "") -> PoolMember:
         """Return the member for a record's `model`. If that is empty, return the first one."""

@@ -194,6 +194,7 @@ class ProgramRecord(Record):
     has_partial_history: bool = False
     deleted_indexes: frozenset[int] = frozenset()
     is_batch: bool = False
+    has_root_span: bool = False
 
 
 class ProgramSnapshot(Record):

@@ -376,4 +376,5 @@ def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
         has_partial_history=program.has_partial_history,
         deleted_indexes=program.deleted_indexes,
         is_batch=program.is_batch,
+        has_root_span=program.has_root_span,
     )

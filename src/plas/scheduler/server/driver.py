@@ -53,6 +53,7 @@ from plas.scheduler.server.pipeline import (
 from plas.scheduler.server.server_assigner import ServerAssigner
 from plas.scheduler.server.slot_maps import StoredSlotMap
 from plas.scheduler.server.stats_reply import build_stats
+from plas.scheduler.tracing.sender import TraceSender
 from plas.store.interface import (
     Acquisition,
     Batch,
@@ -95,6 +96,7 @@ class SchedulerServer:
         self._store_status_at = 0.0
         self.recovery_version = 0
         """That of the last heartbeat's `Membership`."""
+        self.traces = TraceSender(config.fleet_id, config.time_scale)
         self._host_registry = HostRegistry()
         self._server_assigner = ServerAssigner()
         self._departures = DepartureTracker()
@@ -139,6 +141,7 @@ class SchedulerServer:
             create_policy=self._create_policy,
             usage_origin=secrets.randbits(63),
             guard=SlotGuard((self._cell, index), self.slot_maps, self.recovery_version),
+            trace_sink=self.traces.records,
         )
         self.shards[index].hosts.extend_timeouts(remaining_lease_s)
         self._host_registry.add_lost_hosts(self.shards[index].lost_hosts)

@@ -34,6 +34,7 @@ export function drawTenants(overview) {
   const { tenants, summary, time_unix_s: nowS, windows_s: windows, is_partial: isPartial } = overview;
   const formatRejections = (count) => formatTotal(summary, count, isPartial.rejections);
   const formatRecent = (count) => formatTotal(summary, count, isPartial.tenants);
+  const formatTokens = (count) => (isPartial.tenants ? "≥ " : "") + formatCompact(count);
   const formatCurrent = (count) => formatTotal(summary, count);
   const filter = getElement("tenant-filter").value.toLowerCase();
   const listReasons = (row) => Object.entries(row.rejections.request_counts).sort((a, b) => b[1] - a[1]);
@@ -51,8 +52,8 @@ export function drawTenants(overview) {
     "Running calls": numberColumn("running_call_count", formatCurrent),
     "Waiting calls": numberColumn("waiting_call_count", formatCurrent),
     "Queued programs": numberColumn("queued_program_count", formatCurrent),
-    "Prompt tokens": numberColumn("prompt_tokens", formatRecent),
-    "Output tokens": numberColumn("output_tokens", formatRecent),
+    "Prompt tokens": numberColumn("prompt_tokens", formatTokens),
+    "Output tokens": numberColumn("output_tokens", formatTokens),
     "Class": textColumn(describeClass),
   }, (row) => (listReasons(row).length ? "warning" : ""));
   const affectedCount = tenants.filter((row) => listReasons(row).length).length;
