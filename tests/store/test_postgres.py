@@ -350,3 +350,18 @@ async def test_store_works_under_a_publication_of_all_tables(postgres: PostgresS
     finally:
         postgres.execute("DROP PUBLICATION changes")
         await store.close()
+
+
+async def test_toast_tables_have_the_vacuum_options_of_their_tables(
+    store: PostgresStore, postgres: PostgresServer
+) -> None:
+    """One with any option of its own inherits none, so autovacuum would rewrite the whole log."""
+    rows = postgres.execute(
+        """SELECT owner.relname, owner.reloptions, toast.reloptions
+           FROM pg_class owner JOIN pg_class toast ON toast.oid = owner.reltoastrelid
+           WHERE owner.relnamespace = 'plas_cell_0'::regnamespace"""
+    )
+    for name, options, toast_options in rows:
+        expected = {option for option in options if "vacuum" in option and "analyze" not in option}
+        assert expected <= set(toast_options), name
+    assert "autovacuum_enabled=false" in {row[0]: row[2] for row in rows}["log_0"]

@@ -44,8 +44,9 @@ _TUNING_PARAMETERS: dict[str, str | int] = {
     "wal_sender_timeout": "15s",
     # The first vacuum after the start of a checkpoint logs each new page of `results` whole, and
     # commits wait behind those pages in the replication stream. Small, slow vacuums bound the wait.
+    # At half this limit, a vacuum that has fallen behind 20,000 calls/s never catches up.
     "autovacuum_naptime": "1s",
-    "autovacuum_vacuum_cost_limit": 100,
+    "autovacuum_vacuum_cost_limit": 200,
     "tcp_keepalives_idle": 10,
     "tcp_keepalives_interval": 5,
     "tcp_keepalives_count": 3,
