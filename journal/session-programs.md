@@ -53,4 +53,7 @@ simulator is deterministic, and omits the extra commits.
 | A cache of records in the gateway | It saves a commit only for requests without the header. After a restore, a cached record could create a program that has none |
 | Expire the record with its program | The shards would need to agree on that. A deleted program's tombstone stays for the same reason: its ID must not run again |
 
+Wrong guess: that every tombstone is empty. Those of 0.4.0 hold hashes of call IDs, which the first version decoded as a session's hash.
+The state now has the separator too, and so a length that no list of those hashes has.
+
 A rejected program keeps its record, so its retry goes to the first session's shard whatever its header.

@@ -7,6 +7,8 @@ import random
 import pytest
 
 from plas.protocol.routing import locate_program
+from plas.scheduler.core.programs import restore_dormant_program
+from plas.store.interface import ProgramStatus, StoredProgram
 from tests.fault_simulation.fleet import checks
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.fleet.http_client import HttpClient
@@ -169,3 +171,9 @@ def test_request_that_cannot_start_a_program_leaves_no_record(start_fleet):
     response = send_request(fleet, build_call("native", "c1", SESSION, parent="c0"))
     assert response.error_code == "unknown_dependency"
     assert fleet.list_stored_ids(0) == fleet.list_stored_ids(1) == set()
+
+
+@pytest.mark.parametrize("id_hashes", [b"\xff" * 8, b"0123456789abcdef", b"\x1e" + b"a" * 15])
+def test_tombstone_of_release_0_4_is_no_forwarding_record(id_hashes):
+    program = restore_dormant_program(StoredProgram("t\x1fp", ProgramStatus.DELETED, id_hashes), 0)
+    assert program.is_deleted and not program.forwarding_hash
