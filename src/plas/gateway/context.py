@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from plas.gateway.authentication import Authenticator
 from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.http.request_queue import RequestQueue
 from plas.gateway.http.router import ErrorSender, Router
 from plas.gateway.http.server import HttpLimits, HttpServer, compute_connection_limit
 from plas.gateway.http.socket_exchange import SocketExchange
@@ -42,6 +43,7 @@ class Gateway:
         self.timers: TimerWheel[Callable[[], None]] = TimerWheel(operator.call)
         self.router = Router(send_error)
         self.server = HttpServer(self._handle_request, HttpLimits(), self._reject_request)
+        self._completion_queue = RequestQueue(self.server, self.router.dispatch)
         self.server.can_be_repeat = _names_call
         self.tls_context: ssl.SSLContext | None = None
         self.monitors: list[Callable[[], Coroutine[Any, Any, None]]] = []
@@ -108,7 +110,10 @@ class Gateway:
                 self._reject_request(exchange, error)
                 return
         assign_request_ids(exchange)
-        self.router.dispatch(exchange)
+        if exchange.path in COMPLETION_PATHS:
+            self._completion_queue.dispatch(exchange)
+        else:
+            self.router.dispatch(exchange)
 
     def _reject_request(self, exchange: Exchange, error: HttpError) -> None:
         assign_request_ids(exchange)
