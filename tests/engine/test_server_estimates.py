@@ -1,12 +1,15 @@
 """The adapter's estimates of slots and step time, and the attempts that a slow server returns."""
 
+import random
+
 import pytest
 
+from plas.engine.adapter.calibration import Calibration
 from plas.engine.adapter.chunks import Delta
 from plas.engine.adapter.gauges import ServerLoad
 from plas.engine.adapter.load_tracker import LoadTracker
 from plas.engine.adapter.slots import QUEUED_DELAY_S, REJECTED_DELAY_S, SlotLimit
-from plas.protocol.engines import Finished, ReturnCalls
+from plas.protocol.engines import EngineSpec, Finished, ReturnCalls
 from plas.protocol.priority import Priority
 from plas.protocol.segments import pack_segment
 from tests.engine.server_harness import Harness
@@ -70,6 +73,17 @@ def test_canary_makes_a_server_slow_unless_a_prefill_explains_it(
     expected_s = step_s if is_slow else 0.008
     assert spec.cost_model.step_overhead_s / spec.speed == pytest.approx(expected_s, rel=0.1)
     assert (spec.confidence > 0) == is_slow
+
+
+def test_fast_prefills_do_not_make_the_steps_look_fast():
+    """Otherwise the busiest of equal servers looks fastest, and calls move there."""
+    calibration, generator = Calibration(EngineSpec(0, "engine", 1_000_000), 1.0), random.Random(0)
+    for index in range(8):
+        mark = calibration.build_mark(0, 2.0 * index)
+        for _ in range(generator.randint(5, 25)):
+            calibration.record_prefill(0, 30_000, 1.0)
+        calibration.sample_interval(mark, 80, 2.0 * (index + 1))
+    assert calibration.timing_model.step_overhead_s == pytest.approx(0.025, rel=0.3)
 
 
 def test_slow_server_returns_only_attempts_that_can_move():

@@ -262,10 +262,11 @@ class Calibration:
         ratio = durations.sum() / totals.sum()
         # A slow step is no evidence of slow work, and assuming that would reject programs.
         prior = min(ratio, 1.0)
-        ridge = RIDGE_WEIGHT / ratio**2
+        # Fast work is little evidence of a short step, so that term stays free to move.
+        scales = np.array([max(ratio, 1.0), *[ratio] * (TERM_COUNT - 1)])
         residuals = durations - prior * terms.sum(axis=1)
         factors = prior + np.linalg.solve(
-            terms.T @ terms + ridge * np.eye(TERM_COUNT), terms.T @ residuals
+            terms.T @ terms + np.diag(RIDGE_WEIGHT / scales**2), terms.T @ residuals
         )
         factors = np.maximum(factors, MIN_FACTOR_SHARE * prior)
         if np.abs(factors / self._factors - 1).max() < PUBLISHED_CHANGE:
