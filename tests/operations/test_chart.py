@@ -143,3 +143,11 @@ def test_chart_has_the_version_of_the_package():
     project = tomllib.loads((DEPLOY_DIRECTORY.parent / "pyproject.toml").read_text())["project"]
     chart = yaml.safe_load((CHART_DIRECTORY / "Chart.yaml").read_text())
     assert chart["version"] == chart["appVersion"] == project["version"]
+
+
+def test_schedulers_get_further_environment_variables():
+    variable = {"name": "OTEL_EXPORTER_OTLP_ENDPOINT", "value": "http://collector:4318"}
+    workloads = select_objects(render_objects({"scheduler": {"env": [variable]}}), "StatefulSet")
+    [container] = workloads["fleet-scheduler-0"]["spec"]["template"]["spec"]["containers"]
+    assert [item["name"] for item in container["env"]] == ["POD_INDEX", variable["name"]]
+    assert container["env"][-1] == variable

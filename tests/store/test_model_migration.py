@@ -134,9 +134,8 @@ def check_fleet(client, description):
     check_sequences(client, programs)
     assert get_usage(client.get("/v1/usage").json()) == expected_usage
     dated_url = f"/v1/usage?start_date={date.today() - timedelta(2)}"
-    dated_counts = (0, 0) if "open" not in programs else (2, 3008)  # Earlier work has no day.
-    dated_usage = get_usage(client.get(dated_url).json())
-    assert {dated_usage.get(model, (0, 0)) for model in expected_usage} == {dated_counts}
+    dated_models = ("large", "small") if "open" in programs else ()  # Earlier work has no day.
+    assert get_usage(client.get(dated_url).json()) == dict.fromkeys(dated_models, (2, 3008))
     check_continuations(client, programs)
 
 

@@ -49,6 +49,8 @@ gateway:
 
 scheduler:
   replicas: 2
+  # Further environment variables, such as {name: OTEL_EXPORTER_OTLP_ENDPOINT, value: URL}.
+  env: []
   resources: {requests: {cpu: 250m, memory: 256Mi}}
 
 engine:

@@ -19,6 +19,9 @@
             - --position-file=/data/position
           env:
             - {{- include "plas.podIndexVariable" . | nindent 14 }}
+            {{- range $.Values.scheduler.env }}
+            - {{ toJson . }}
+            {{- end }}
           resources: {{ toJson $.Values.scheduler.resources }}
           # It listens once its store has answered.
           readinessProbe:

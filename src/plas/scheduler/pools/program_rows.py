@@ -74,7 +74,7 @@ def create_column_getters(get_mean_call_s: Callable[[Program], float], now: floa
         return estimate_slowdown(program) or 1.0
 
     def measure_wait_s(program: Program) -> float:
-        return max([0.0, *(_measure_wait_s(call, now) for call in program.open_calls.values())])
+        return max([_measure_wait_s(call, now) for call in program.open_calls.values()] or [0.0])
 
     return {
         "tenant": attrgetter("tenant"),
