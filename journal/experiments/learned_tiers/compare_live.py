@@ -9,10 +9,33 @@ import subprocess
 from pathlib import Path
 
 import httpx
+import numpy as np
 
 from plas.bench.peers.engines import Fleet, deploy_engines
 from plas.deploy.local import LocalCluster
 from plas.runtime.children import PLAS_COMMAND
+
+
+def compare_outcomes(directory: Path, from_s: float, until_s: float) -> None:
+    """Score the short programs that both runs have finished, because they stop early."""
+    runs = {}
+    for name in ("replay", "simulate"):
+        rows = map(json.loads, (directory / f"{name}.jsonl").read_text().splitlines())
+        runs[name] = {
+            row["program_id"]: (row["finish_s"] - row["arrival_s"]) / row["alone_s"]
+            for row in rows
+            if row["finish_s"] and row["call_count"] <= 20 and from_s <= row["arrival_s"] < until_s
+        }
+    program_ids = runs["replay"].keys() & runs["simulate"].keys()
+    for name, slowdowns in runs.items():
+        values = np.array([slowdowns[program_id] for program_id in program_ids])
+        report = json.loads((directory / f"{name}.json").read_text())
+        print(
+            f"{name}: {len(values)} of {len(slowdowns)} programs; p50, p90 and p99",
+            np.percentile(values, (50, 90, 99)).round(2),
+            f"{(values > 3).mean():.2%} above 3; prefill {report['prefill_over_minimum']:.3f};",
+            f"longest wait {report['max_wait_s']:.0f} s",
+        )
 
 
 def main() -> None:
@@ -25,7 +48,7 @@ def main() -> None:
     add("--time-scale", type=float, default=4.0)
     add("--vllm", help="the `vllm` executable, in place of standalone engines")
     add("--stream", action="store_true")
-    add("--window-s", type=float, nargs=3, default=(1200, 2400, 3000), help="from, until and stop")
+    add("--window-s", type=float, nargs=3, default=(600, 3000, 3600), help="from, until and stop")
     arguments = parser.parse_args()
     directory, time_scale = arguments.directory, arguments.time_scale
     names = ("score-from-s", "score-until-s", "stop-s")
@@ -37,9 +60,6 @@ def main() -> None:
         with (directory / f"{name}.log").open("w") as log:
             command = [*PLAS_COMMAND, name, *common, *outputs, *options]
             subprocess.run(command, stdout=log, stderr=log, check=False)
-        report = json.loads((directory / f"{name}.json").read_text())
-        fields = ("short_slowdown", "goodput", "prefill_over_minimum", "max_wait_s", "max_lag_s")
-        print(name, {field: report.get(field) for field in fields}, flush=True)
 
     fleet = Fleet(arguments.engines, arguments.engine_preset, time_scale, 1, arguments.vllm)
     if arguments.vllm:
@@ -53,6 +73,7 @@ def main() -> None:
             print(httpx.get(f"{cluster.url}/v1/cluster").json()["models"][0]["tiers"])
     options = [f"--engines={arguments.engines}", f"--engine-preset={arguments.engine_preset}"]
     run_plas("simulate", "--stock-engines", *options)
+    compare_outcomes(directory, *arguments.window_s[:2])
 
 
 if __name__ == "__main__":
