@@ -37,6 +37,14 @@ def test_any_engine_loads_a_context_which_the_store_holds_once(preset, rate):
     assert store.memory.capacity_tokens == 2 * 5_900_000
 
 
+def test_prompt_is_in_the_store_while_its_call_decodes():
+    _, (first, second) = create_drivers(HOST_TIER_PRESETS["shared-cache"])
+    first.submit(0, CONTEXT, 5000)
+    first.run(until_s=5)
+    assert not first.results
+    assert run_call(second, 5, PROMPT) == pytest.approx(compute_load_s(87e9) + CACHED_S)
+
+
 def test_tenant_cannot_load_the_context_of_another_tenant():
     _, (first, second) = create_drivers(HOST_TIER_PRESETS["shared-cache-ssd"])
     run_call(first, 0, build_namespace_segment("a") + CONTEXT)

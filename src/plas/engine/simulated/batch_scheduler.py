@@ -124,6 +124,10 @@ class BatchScheduler:
         self.held_output_tokens += 1
         if sequence.first_token_s is None:
             sequence.first_token_s = now - sequence.arrived_at
+        if self.loader is not None and self.loader.store.tier.is_shared:
+            # Other engines can load the prompt while this one decodes.
+            assert sequence.node is not None
+            self.loader.store.store_context(sequence.node, sequence.owner, now)
         self._end_wait(sequence, now)
 
     def continue_sequence(self, sequence: Sequence, now: float) -> None:
