@@ -30,6 +30,12 @@ ENGINE_TIME_WEIGHT = 0.03
 """The weight of the time of an engine and of its link, whichever call they delay."""
 MIN_WEIGHT = 0.015
 """A call's own delay counts this much more, so that calls with ample slack balance the load."""
+MAX_WEIGHT_RATIO = 1.001
+MAX_AVOIDANCE_SHARE = 0.5
+"""A call with slack avoids the engines above that multiple of the mean weight, until it has waited
+for this share of the promotion threshold. Engines that run full are then worth more."""
+LIGHT_STEP_RATIO = 1.25
+"""An engine whose steps stay within this multiple of an idle one's delays no call."""
 HOST_CHANGE_S = 0.02
 """Another engine host has to receive and scan the text of the whole history."""
 RESERVED_ENGINE_SHARE = 1 / 16
@@ -96,8 +102,11 @@ class DeadlinePlacement(Placement):
         if len(loads) < len(pool.loads) and not pool.has_slow_links:  # They are a sample.
             others = self._reserved + self._last_released
             loads += [load for load in others if load.is_usable and pool.is_eligible(call, load)]
+        # Calls with slack avoid the engines on which the others gather, but never all engines.
         weights = [load.deadline_weight for load in loads if not load.is_reserved]
-        max_weight = math.inf if is_urgent or not weights else 1.001 * sum(weights) / len(weights)
+        max_weight = math.inf
+        if weights and not is_urgent and waited_share < MAX_AVOIDANCE_SHARE:
+            max_weight = MAX_WEIGHT_RATIO * sum(weights) / len(weights)
         slack_steps = max(self._count_slack_steps(priority), 0.0)
         hosts = {load.handle.incarnation for load in copies}
         best, best_cost = None, math.inf
@@ -112,14 +121,13 @@ class DeadlinePlacement(Placement):
                 continue
             decode_s = load.sequence_s + call.prompt_tokens * load.context_token_s
             added_s = prefill_s + HORIZON_STEPS * decode_s
-            if load.deadline_weight > max(max_weight, _compute_weight(added_s / self._step_s)):
+            if load.deadline_weight > max_weight and not self._tolerates_work(load, added_s):
                 continue
             own_s = _predict_delay_s(load, load_s, now) + prefill_s
             if load.handle.incarnation not in hosts:
                 own_s += HOST_CHANGE_S
-            cost = (
-                _compute_weight(tolerance_steps) + MIN_WEIGHT
-            ) * own_s + HARM_RATIO * load.deadline_weight * added_s
+            cost = (_compute_weight(tolerance_steps) + MIN_WEIGHT) * own_s
+            cost += HARM_RATIO * load.deadline_weight * added_s
             cost += ENGINE_TIME_WEIGHT * (load_s + prefill_s)
             if cost < best_cost:
                 best, best_cost = load, cost
@@ -164,11 +172,14 @@ class DeadlinePlacement(Placement):
             if parent is not None:
                 self._prefixes.extend_prompt(call.prompt, parent.prompt_size, load, now)
 
-    def count_stored_tokens(self, call: OpenCall, load: EngineLoad) -> int:
+    def count_stored_tokens(self, call: OpenCall) -> int:
         stored = self.find_copies(call, None)[1]
-        if stored is None or self._store.predict_load(load, 1, self._threshold_s) is None:
-            return 0
-        return stored.token_count
+        return stored.token_count if stored and self._store.keeps_contexts(self._threshold_s) else 0
+
+    def _tolerates_work(self, load: EngineLoad, added_s: float) -> bool:
+        """Return whether the calls on `load` can afford `added_s` within `HORIZON_STEPS`."""
+        is_light = load.step_s + added_s / HORIZON_STEPS <= LIGHT_STEP_RATIO * load.overhead_s
+        return is_light or load.deadline_weight <= _compute_weight(added_s / self._step_s)
 
     def _count_slack_steps(self, priority: Priority) -> float:
         return priority.slack_s / self._step_s if priority.get_class() is FOREGROUND else math.inf

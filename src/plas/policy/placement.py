@@ -180,8 +180,8 @@ class Placement:
         if not call.parent_tokens and (self.has_store or not load.spec.can_preempt):
             self._prefixes.add_prompt(call.prompt, load, now, has_ended=True)
 
-    def count_stored_tokens(self, call: OpenCall, load: EngineLoad) -> int:
-        """Return the prompt tokens that `load` would not recompute at the promotion of `call`."""
+    def count_stored_tokens(self, call: OpenCall) -> int:
+        """Return the prompt tokens that the promotion of `call` would not recompute."""
         return 0
 
     def find_copies(self, call: OpenCall, cached: EngineLoad | None) -> tuple[Copies, Copy | None]:

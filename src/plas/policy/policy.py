@@ -432,8 +432,7 @@ class PlasPolicy:
         spec = load.spec if (load := self._pool.least_loaded) else ASSUMED_SPEC
         # The siblings of a fan-out share one recompute of their parent's context.
         shared_tokens = call.parent_tokens if call.member.scheduled_count > 1 else 0
-        if load is not None:
-            shared_tokens = max(shared_tokens, self._placement.count_stored_tokens(call, load))
+        shared_tokens = max(shared_tokens, self._placement.count_stored_tokens(call))
         cost_us = estimate_promotion_us(spec, call.prompt_tokens, shared_tokens)
         is_young = self._monitor.is_young(get_program_state(call.member))
         self._queue.add_call(call, priority_class, int(cost_us), key, is_young)

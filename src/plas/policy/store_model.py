@@ -69,19 +69,22 @@ class StoreModel:
         self.devices = {load: self.devices.get(load) or DeviceCache() for load in loads}
         self._tiers = find_shared_tiers(loads) or NO_TIERS
 
+    def keeps_contexts(self, age_s: float) -> bool:
+        """Return whether the servers have found most contexts of that age in the store."""
+        return self._tiers.shared.hit_ratios[find_age_bin(age_s)] >= 0.5
+
     def predict_load(self, load: EngineLoad, token_count: int, age_s: float) -> float | None:
         """Return the duration of a load, or None if the engine more likely recomputes the tokens.
 
         A context is found or lost as a whole, so a mean over both cases would describe neither.
         """
         spec = load.spec
-        if spec.host_tier is not None:
-            return spec.host_tier.compute_load_s(token_count, is_remote=True)
-        profile, index = self._tiers.shared, find_age_bin(age_s)
+        if (host_tier := spec.host_tier) is not None:
+            return host_tier.compute_load_s(token_count, is_remote=True)
         is_excluded = spec.tiers.shared_sample_count and not spec.tiers.is_shared
-        if is_excluded or profile.hit_ratios[index] < 0.5:
+        if is_excluded or not self.keeps_contexts(age_s):
             return None
-        return token_count * profile.token_s[index]
+        return token_count * self._tiers.shared.token_s[find_age_bin(age_s)]
 
     def predict_start(
         self, load: EngineLoad, call: OpenCall, copies: Copies, stored: Copy | None, now: float
