@@ -43,7 +43,7 @@ TIERED_DEFAULTS: dict[str, float | str] = {
 """The defaults if all engines have a host tier, with which a deferred call needs no recompute."""
 
 STORE_DEFAULTS: dict[str, float | str] = TIERED_DEFAULTS | {
-    "slowdown_target": 2.2,
+    "slowdown_target": 2.43,
     "restore_watermark": 0.8,
     "pause_watermark": 0.99,
 }
