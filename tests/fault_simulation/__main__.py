@@ -10,6 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from tests.fault_simulation.cluster import Cluster
+from tests.fault_simulation.fleet.classes import ModelClassScenario
 from tests.fault_simulation.fleet.models import ModelFleetScenario
 from tests.fault_simulation.fleet.recovery import RecoveryScenario
 from tests.fault_simulation.fleet.scenario import FleetScenario
@@ -49,6 +50,7 @@ def main():
         ("--recovery", RecoveryScenario, "replace stores of a fleet, and crash its recoveries"),
         ("--server-fleet", ServerFleetScenario, "like --fleet, with servers behind the adapter"),
         ("--model-fleet", ModelFleetScenario, "like --fleet, with three models and a rollout"),
+        ("--classes", ModelClassScenario, "like --model-fleet, with batch programs too"),
         ("--sharing", SharingScenario, "like --fleet, with engines that serve several cells"),
         ("--server-sharing", SharingServerScenario, "like --sharing, with servers"),
     ):

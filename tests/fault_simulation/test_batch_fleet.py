@@ -1,5 +1,6 @@
 """Batch programs wait for admission, and keep their class, under faults, resizes and restores."""
 
+from collections import Counter
 from unittest.mock import patch
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from plas.policy.interface import Rejection
 from plas.scheduler.core.admission_queue import AdmissionQueue
 from plas.scheduler.pools.admission import PoolAdmission
+from tests.fault_simulation.fleet import classes
 from tests.fault_simulation.fleet.agents import Agent
 from tests.fault_simulation.fleet.http_client import HttpClient
 from tests.fault_simulation.fleet.scenario import FleetScenario
@@ -59,3 +61,18 @@ class BatchScenario(FleetScenario):
 def test_promises_hold_for_batch_programs_under_seeded_faults(seed):
     counts = BatchScenario(seed).run()
     assert counts["queued_request"] > 10 and counts["backup"] > 0
+
+
+@pytest.mark.parametrize(
+    "scenario_type",
+    [
+        classes.ClassScenario,
+        classes.ServerClassScenario,
+        classes.ModelClassScenario,
+        classes.SharingClassScenario,
+    ],
+)
+def test_classes_keep_their_priority_beside_each_other(scenario_type):
+    counts = sum((scenario_type(seed).run() for seed in range(2)), Counter())
+    assert counts.keys() >= {"batch_attempt", "interactive_attempt", "checked_class"}
+    assert counts["queued_request"] > 0

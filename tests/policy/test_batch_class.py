@@ -103,16 +103,22 @@ def test_interactive_backlog_stops_the_admission_of_batch_programs():
     assert fleet.policy.check_admission("batch", False, 5, is_batch=True).reason == "batch_capacity"
 
 
-@pytest.mark.parametrize("tokens", [100, 10_000])
-def test_one_batch_tenant_leaves_admission_open_to_another(tokens):
+def test_only_a_few_batch_programs_are_admitted_while_none_can_start():
     fleet = PlasFleet(1)
-    assert len(admit_batch_programs(fleet, tokens, "first")) > 5
-    assert admit_batch_programs(fleet, tokens, "second")
+    fleet.submit_call("interactive", 99_000)
+    assert len(admit_batch_programs(fleet, 5000)) == 2
+
+
+def test_backlog_of_one_batch_tenant_leaves_admission_open_to_another():
+    fleet = PlasFleet(1)
+    while fleet.policy.check_admission("first", False, 0, is_batch=True) is None:
+        submit_batch_call(fleet, f"p{len(fleet.programs)}", 20_000, "first", LONG_PROGRAM_US)
+    assert fleet.policy.check_admission("second", False, 0, is_batch=True) is None
 
 
 def test_reservations_count_before_their_programs_arrive():
-    policy = PlasFleet(1, Limits(active_programs_per_engine=40)).policy
-    for _ in range(10):
+    policy = PlasFleet(1).policy
+    for _ in range(2):
         assert policy.check_admission("batch", False, 0, is_batch=True) is None
         policy.record_admission("batch", False, is_batch=True)
     assert policy.check_admission("batch", False, 0, is_batch=True) is not None

@@ -9,13 +9,17 @@ from collections import Counter
 from plas.policy.admission import MIN_QUEUE_LOAD, Admission
 from plas.policy.interface import Rejection
 from plas.policy.slots import RETRY_AFTER_S, ActiveSlots
-from plas.policy.tenants import Tenants
+from plas.policy.tenants import SHARE_S, Tenants
 
 MAX_QUEUE_LOAD = 0.05
 """The share of the engines' time that promotions of waiting batch calls may take. It falls to 0 as
 the interactive queue load rises to `MIN_QUEUE_LOAD`."""
 FREE_BACKLOG_RATIO = 4
 """A tenant's backlog may be this multiple of what is free, which leaves some to the next tenant."""
+MAX_QUEUE_WAIT_S = 60.0
+MIN_QUEUED_COUNT = 2
+"""First calls may queue up to what the recent batch throughput starts in that time, and this many
+per engine. Without spare capacity, only those are promoted."""
 
 
 class BatchAdmission:
@@ -33,7 +37,12 @@ class BatchAdmission:
         limit = MAX_QUEUE_LOAD * (1 - interactive.queue_load / MIN_QUEUE_LOAD)
         free_load = limit - interactive.compute_queue_load(backlog_us)
         has_capacity = interactive.compute_queue_load(own_us) < FREE_BACKLOG_RATIO * free_load
-        if has_capacity and self._slots.has_batch_slot(name, self._pending_counts.total()):
+        pending_count = self._pending_counts.total()
+        queued_count = pending_count + sum(t.queued_young_count for t in tenants.values())
+        start_rate = sum(t.recent_us / (t.call_us + 1) for t in tenants.values()) / SHARE_S
+        min_count = MIN_QUEUED_COUNT * max(self._slots.engine_count, 1)
+        has_capacity &= queued_count < min_count + MAX_QUEUE_WAIT_S * start_rate
+        if has_capacity and self._slots.has_batch_slot(name, pending_count):
             return None
         return Rejection("batch_capacity", RETRY_AFTER_S)
 

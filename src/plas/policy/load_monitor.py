@@ -67,6 +67,9 @@ class LoadMonitor:
         return minority_us if is_larger and not state.is_in_majority else scale_us
 
     def is_young(self, state: ProgramState) -> bool:
+        """A batch program has no service scale, and is young until its first service."""
+        if state.is_batch:
+            return not state.counted_total_us
         weight = max(state.tenant.relative_weight, 1.0)
         return state.counted_total_us <= weight * self.get_scale_us(state)
 

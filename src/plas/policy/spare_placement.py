@@ -17,7 +17,7 @@ from plas.protocol.priority import BATCH, EXCESS, Priority, PriorityClass
 
 RESERVED_SLOT_SHARE = 1 / 16
 """Streams leave this share of a real server's slots free, because they cannot be aborted."""
-BATCH_MARGIN = 0.27
+BATCH_MARGIN = 0.2
 EXCESS_MARGIN = 1.42
 """These calls may lengthen steps by this many overheads beyond `slowdown_target`."""
 MAX_WATERMARK = 1.0
@@ -25,8 +25,10 @@ MAX_WATERMARK = 1.0
 CACHED_CONTEXT_WEIGHT = 12
 """A cached call can exceed `restore_watermark` by this multiple of its own share of the cache.
 Small contexts are thus paused first, and large ones seldom need a recompute."""
-STORE_HEADROOM = 0.1
+STORE_HEADROOM = 0.2
 """Over a store, these calls stay this far below `restore_watermark`."""
+MAX_DEADLINE_WEIGHT = 0.25
+"""Over a store, they avoid an engine above this, whose calls have little slack."""
 
 
 class SparePlacement:
@@ -113,7 +115,7 @@ class SparePlacement:
     def _has_capacity(
         self, call: OpenCall, load: EngineLoad, priority_class: PriorityClass, *, is_cached: bool
     ) -> bool:
-        if load.is_reserved:
+        if load.is_reserved or (self._has_store and load.deadline_weight > MAX_DEADLINE_WEIGHT):
             return False
         expects_others = bool(self._monitor.tenants.by_name)
         call_count = load.call_count + load.spare_call_count
