@@ -18,14 +18,15 @@ a request only after 4 s of silence on all connections, which missed pauses, sho
 A deletion, finish or cancellation is idempotent unless its resubmission found no target, so the owner remembers only
 those misses, for 4,096 programs. The last step of a tenant's deletion counts as a miss of the whole tenant.
 
-The gateway converts the arrival time to the clock of whichever owner it sends to, using that owner's last
-announcement. The announcement's delay makes the stamp too early, which can only cause a needless 503. So no clocks
+The gateway converts the arrival time to the clock of whichever owner it sends to, using the least delayed of
+that owner's last eight announcements. The delay makes the stamp too early, which can only cause a needless 503. With the last
+announcement alone, one of 1,000 random requests got it on an overloaded machine. So no clocks
 need to agree, and the gateway needs no connection at the arrival. For the next owner, the log holds the retention clock
 at the last miss. That clock runs no faster than real time, so the error is again on the safe side.
 
 ## Limits
 
-- A delay before the gateway reads the request cannot be seen.
+- A delay before the gateway reads the request cannot be seen, nor can a suspension of its machine, which stops the monotonic clock.
 - In a resize, each exported page has the age of its program's last miss. A change whose slot has moved in a resize that
   has since ended gets 503 from its gateway. The first version did that for any moved slot: plain cancellations then often
   got 503 during a resize, and a miss in the source was still unknown to a request that began at the target.

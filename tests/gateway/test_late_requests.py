@@ -49,6 +49,16 @@ def test_change_has_the_time_at_which_it_was_read_before_a_pause(scripted):
     assert request.arrived_at <= time.monotonic() + offset_s - pause_s
 
 
+def test_one_delayed_announcement_does_not_make_a_change_look_older(scripted):
+    scheduler, wall_time = scripted.owner, 1000.0
+    scripted.send("DELETE", "/v1/programs/p")
+    request = scheduler.receive(calls.DeleteProgram)
+    scheduler.send(Announcement({0: 1}, [], wall_time=wall_time))
+    scheduler.send(Announcement({0: 1}, [], wall_time=wall_time - 500))
+    scheduler.send(Redirect(request.request_id, 0))
+    assert wall_time - 100 < scheduler.receive(calls.DeleteProgram).arrived_at <= wall_time
+
+
 @pytest.mark.parametrize("resize_id", [1, 3, None])
 def test_plain_change_follows_its_slot_only_within_one_resize(scripted, resize_id):
     slot_map, scheduler = scripted.gateway.owners.slot_map, scripted.owner

@@ -37,6 +37,7 @@ PINGED_CELLS_PER_CHECK = 25
 """A gateway can be connected to every cell. In a larger fleet, a cell is pinged at every check only
 while it owes a reply, so the pings per gateway and per scheduler do not grow with the fleet."""
 RECONNECT_INTERVAL_S = 0.1
+MAX_CLOCK_SAMPLES = 8
 
 logger = logging.getLogger(__name__)
 
@@ -49,8 +50,13 @@ class Owner(msgspec.Struct):
     has_gateway: bool = False
     recovery_version: int = 0
     commit_number: int = 0
-    clock_offset_s: float = 0.0
-    """At most the lead of its `Announcement.wall_time` over the local monotonic clock."""
+    clock_offsets_s: tuple[float, ...] = (0.0,)
+    """Of its latest announcements. Each is too low by the delay of its announcement."""
+
+    @property
+    def clock_offset_s(self) -> float:
+        """At most the lead of its `Announcement.wall_time` over the local monotonic clock."""
+        return max(self.clock_offsets_s)
 
 
 class MapRequest(msgspec.Struct):
@@ -309,10 +315,10 @@ class Directory:
                 owner.recovery_version = announcement.recovery_version
                 owner.commit_number = announcement.commit_numbers.get(shard, 0)
                 owner.has_store = announcement.has_store
-                owner.clock_offset_s = clock_offset_s
+                owner.clock_offsets_s = (clock_offset_s,)
                 self._on_owner_change(shard)
             elif owner.connection is connection:
-                owner.clock_offset_s = clock_offset_s
+                owner.clock_offsets_s = (clock_offset_s, *owner.clock_offsets_s)[:MAX_CLOCK_SAMPLES]
                 owner.commit_number = announcement.commit_numbers.get(shard, 0)
                 owner.has_slow_link = announcement.has_slow_link
                 owner.has_gateway = announcement.has_gateway
