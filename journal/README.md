@@ -93,6 +93,8 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [slow-links](slow-links.md): gateways and engine hosts with a slow link.
 - [monitoring](monitoring.md): health, metrics and the dashboard.
 - [partial-figures](partial-figures.md): dashboard figures that are complete or marked as partial.
+- [finding-slow-work](finding-slow-work.md): rankings of programs and engines, and traces.
+- [usage-by-day](usage-by-day.md): daily totals in the log.
 
 ## Tests and measurements
 
