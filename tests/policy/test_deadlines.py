@@ -179,14 +179,15 @@ def test_calls_with_slack_avoid_the_engines_that_run_most_calls_without_slack():
 
 
 @pytest.mark.parametrize("tiers", [SHARED, UNTESTED])
-def test_adapter_is_told_what_ended_calls_have_left_in_the_store(tiers):
+def test_adapter_is_told_what_ended_prefills_have_left_in_the_store(tiers):
     fleet = StoreFleet(1)
     fleet.report_tiers(fleet.engines, tiers)
     first = fleet.submit_call("first", 100_000)
+    fleet.now = 1.0
     assert fleet.submit_turn("overlapping", first).stored.token_count == 0
-    fleet.finish_call(first, COMPLETED)
     fleet.now = 30.0
-    assert fleet.submit_turn("next", first).stored == StoredContext(100_000, 30.0, True)
+    stored = fleet.submit_turn("next", first).stored
+    assert stored == StoredContext(100_000, pytest.approx(25, abs=4), True)
 
 
 def test_next_turn_finds_the_whole_history_of_a_long_turn():

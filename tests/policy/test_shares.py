@@ -105,3 +105,16 @@ def test_majority_of_tiny_programs_does_not_make_other_programs_long():
         fleet.run_pass(index / 4)
     call = fleet.submit_call("typical", 1000, service_us=TYPICAL_PROGRAM_US)
     assert fleet.priorities[call].slowdown_target < 3
+
+
+def test_one_long_call_among_many_short_programs_is_no_flood():
+    fleet = PlasFleet(1)
+    for index in range(20):
+        fleet.add_program(f"other-{index}", f"other-{index}")
+    for index in range(30):
+        fleet.policy.record_admission("busy", False)
+        fleet.serve_program(f"p{index}", "busy", 1000)
+    fleet.run_pass(5)
+    fleet.serve_program("long", "busy", 5_000_000)
+    fleet.add_program("next", "busy")
+    assert fleet.priorities[fleet.submit_call("next", 10)].get_class() is FOREGROUND

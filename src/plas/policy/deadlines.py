@@ -38,6 +38,8 @@ LIGHT_STEP_RATIO = 1.25
 """An engine whose steps stay within this multiple of an idle one's delays no call."""
 HOST_CHANGE_S = 0.02
 """Another engine host has to receive and scan the text of the whole history."""
+PREFILL_MARGIN = 1.2
+"""A prefill shares its steps with decodes, so the store has its context this much later."""
 RESERVED_ENGINE_SHARE = 1 / 16
 RESERVE_TIMEOUT_S = 300.0
 """The reserved engines take all calls again after this long without a call that can use them."""
@@ -97,7 +99,7 @@ class DeadlinePlacement(Placement):
         low, high = self._parameters.restore_watermark, self._parameters.pause_watermark
         waited_share = (now - call.wait_started_at) / self._threshold_s
         watermark = high if is_urgent else low + (high - low) * min(waited_share, 1.0)
-        copies, stored = self.find_copies(call, cached)
+        copies, stored = self.find_copies(call, cached, now)
         loads = self._list_candidates(call, copies, priority_class)
         if len(loads) < len(pool.loads) and not pool.has_slow_links:  # They are a sample.
             others = self._reserved + self._last_released
@@ -141,8 +143,7 @@ class DeadlinePlacement(Placement):
         priority: Priority,
         now: float,
     ) -> BoundCosts:
-        copies, stored = self.find_copies(call, cached)
-        self._record_prompt(call, load, copies, stored, now)
+        copies, stored = self.find_copies(call, cached, now)
         load_s, prefill_s = self._store.predict_start(load, call, copies, stored, now)
         ready_at = now
         if load_s:
@@ -150,6 +151,8 @@ class DeadlinePlacement(Placement):
             if prefill_s > load_s:  # Otherwise a later call does not wait for it.
                 ready_at = load.loads_end_at
         load.prefills_end_at = max(load.prefills_end_at, ready_at) + prefill_s
+        stored_at = now + PREFILL_MARGIN * (load.prefills_end_at - now + self._step_s)
+        self._record_prompt(call, load, copies, stored, now, stored_at)
         device = self._store.devices[load]
         if call.parent_tokens and load in copies:
             device.remove_context(copies[load].used_at)
@@ -165,15 +168,16 @@ class DeadlinePlacement(Placement):
     def record_release(
         self, call: OpenCall, load: EngineLoad, parent: Branch | None, now: float
     ) -> None:
-        super().record_release(call, load, parent, now)
         if load.is_usable:
             self._store.devices[load].add_context(call.prompt_tokens, now)
             self._last_released = [load]
             if parent is not None:
                 self._prefixes.extend_prompt(call.prompt, parent.prompt_size, load, now)
+            elif not call.parent_tokens:
+                self._prefixes.add_prompt(call.prompt, load, now, now)
 
-    def count_stored_tokens(self, call: OpenCall) -> int:
-        stored = self.find_copies(call, None)[1]
+    def count_stored_tokens(self, call: OpenCall, now: float) -> int:
+        stored = self.find_copies(call, None, now)[1]
         return stored.token_count if stored and self._store.keeps_contexts(self._threshold_s) else 0
 
     def _tolerates_work(self, load: EngineLoad, added_s: float) -> bool:

@@ -163,31 +163,31 @@ class Placement:
         priority: Priority,
         now: float,
     ) -> BoundCosts:
-        copies, stored = ({}, None) if load.spec.can_preempt else self.find_copies(call, cached)
-        self._record_prompt(call, load, copies, stored, now)
         priority_class, weight = priority.get_class(), 0.0
         if priority_class is FOREGROUND:
             weight = math.exp(-max(priority.slack_s, 0.0) / DEADLINE_SLACK_S)
         cached_tokens = call.parent_tokens if load is cached else 0
         new_tokens = call.prompt_tokens + call.record.output_tokens - cached_tokens
         prefill_us = load.spec.cost_model.compute_prefill_us(cached_tokens, new_tokens)
+        found = ({}, None) if load.spec.can_preempt else self.find_copies(call, cached, now)
+        self._record_prompt(call, load, *found, now, now + prefill_us / 1e6 / load.spec.speed)
         return BoundCosts(priority_class, weight, prefill_us)
 
     def record_release(
         self, call: OpenCall, load: EngineLoad, parent: Branch | None, now: float
     ) -> None:
-        """`parent` is the branch that `call` has extended."""
-        if not call.parent_tokens and (self.has_store or not load.spec.can_preempt):
-            self._prefixes.add_prompt(call.prompt, load, now, has_ended=True)
+        """The attempt of `call` has ended. `parent` is the branch that it has extended."""
 
-    def count_stored_tokens(self, call: OpenCall) -> int:
+    def count_stored_tokens(self, call: OpenCall, now: float) -> int:
         """Return the prompt tokens that the promotion of `call` would not recompute."""
         return 0
 
-    def find_copies(self, call: OpenCall, cached: EngineLoad | None) -> tuple[Copies, Copy | None]:
+    def find_copies(
+        self, call: OpenCall, cached: EngineLoad | None, now: float
+    ) -> tuple[Copies, Copy | None]:
         """Return the start of the prompt that each engine has received, and that a store has."""
         if not call.parent_tokens:
-            return self._prefixes.match_prompt(call.prompt)
+            return self._prefixes.match_prompt(call.prompt, now)
         state = get_program_state(call.member)
         load, used_at = state.last_load, call.program.last_active_at
         if (branch := state.find_branch(call)) is not None:
@@ -196,7 +196,13 @@ class Placement:
         return {item: stored for item in (load, cached) if item is not None}, stored
 
     def _record_prompt(
-        self, call: OpenCall, load: EngineLoad, copies: Copies, stored: Copy | None, now: float
+        self,
+        call: OpenCall,
+        load: EngineLoad,
+        copies: Copies,
+        stored: Copy | None,
+        now: float,
+        ready_at: float,
     ) -> None:
         """Index the prompt, and tell a server's adapter what its tiers can hold of it."""
         call.stored = NO_STORED_CONTEXT
@@ -207,7 +213,7 @@ class Placement:
             )
             call.stored = StoredContext(stored.token_count, now - stored.used_at, is_local)
         if not call.parent_tokens:
-            self._prefixes.add_prompt(call.prompt, load, now, has_ended=False)
+            self._prefixes.add_prompt(call.prompt, load, now, ready_at)
 
     def _match_context(self, call: OpenCall, cached: EngineLoad | None, now: float) -> Copies:
         """Return the start of the prompt of `call` that each engine probably holds."""

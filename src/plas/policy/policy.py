@@ -216,7 +216,7 @@ class PlasPolicy:
             # A young program goes on while its context is cached, as it would in the foreground.
             is_cached = cached and priority_class is EXCESS and self._monitor.is_young(state)
             key = -math.inf if is_cached else call.program.attained_service_us
-        self._queue_call(call, priority_class, key)
+        self._queue_call(call, priority_class, key, now)
         if has_timed_out:
             self._queue.require_promotion(call)
         elif cached is not None and priority_class is BACKGROUND and state.call_count == 1:
@@ -428,11 +428,13 @@ class PlasPolicy:
                 )
                 self._dispatcher.send_command(load.handle, command)
 
-    def _queue_call(self, call: OpenCall, priority_class: PriorityClass, key: float) -> None:
+    def _queue_call(
+        self, call: OpenCall, priority_class: PriorityClass, key: float, now: float
+    ) -> None:
         spec = load.spec if (load := self._pool.least_loaded) else ASSUMED_SPEC
         # The siblings of a fan-out share one recompute of their parent's context.
         shared_tokens = call.parent_tokens if call.member.scheduled_count > 1 else 0
-        shared_tokens = max(shared_tokens, self._placement.count_stored_tokens(call))
+        shared_tokens = max(shared_tokens, self._placement.count_stored_tokens(call, now))
         cost_us = estimate_promotion_us(spec, call.prompt_tokens, shared_tokens)
         is_young = self._monitor.is_young(get_program_state(call.member))
         self._queue.add_call(call, priority_class, int(cost_us), key, is_young)

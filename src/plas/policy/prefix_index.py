@@ -21,8 +21,6 @@ PREFIX_GROWTH = 1.25
 LAST_MESSAGE_COUNT = 8
 """It is also indexed after each of its last messages, where a later prompt most often diverges."""
 ENTRIES_PER_ENGINE = 2048
-IN_PROGRESS = math.inf
-"""The `used_at` of a prefix whose first call has not ended. No store need have it yet."""
 
 
 class Copy(NamedTuple):
@@ -30,6 +28,7 @@ class Copy(NamedTuple):
 
     token_count: int
     used_at: float
+    """While its first prefill runs, this is the expected end, before which no store has it."""
 
 
 Copies = dict[EngineLoad, Copy]
@@ -54,26 +53,27 @@ class PrefixIndex:
         self._uses_by_hash: OrderedDict[int, dict[EngineLoad, float]] = OrderedDict()
         """The `Copy.used_at` of the engines that last received each prefix, oldest first."""
 
-    def add_prompt(self, prompt: bytes, load: EngineLoad, now: float, *, has_ended: bool) -> None:
+    def add_prompt(self, prompt: bytes, load: EngineLoad, now: float, ready_at: float) -> None:
+        """Record that the prefill of `prompt` on `load` ends at `ready_at`."""
         for prefix_hash, _ in _list_prefixes(prompt):
             uses = self._uses_by_hash.get(prefix_hash)
-            is_stored = has_ended or (uses and min(uses.values()) < IN_PROGRESS)
-            self._add_prefix(prefix_hash, load, now if is_stored else IN_PROGRESS)
+            is_stored = uses and min(uses.values()) <= now
+            self._add_prefix(prefix_hash, load, now if is_stored else ready_at)
 
     def extend_prompt(self, prompt: bytes, parent_size: int, load: EngineLoad, now: float) -> None:
         """Index only the whole `prompt` of an ended call, in place of its parent's."""
         self._uses_by_hash.pop(xxh3_64_intdigest(memoryview(prompt)[:parent_size]), None)
         self._add_prefix(xxh3_64_intdigest(prompt), load, now)
 
-    def match_prompt(self, prompt: bytes) -> tuple[Copies, Copy | None]:
-        """Return each engine's longest start of `prompt`, and the longest of an ended call."""
+    def match_prompt(self, prompt: bytes, now: float = math.inf) -> tuple[Copies, Copy | None]:
+        """Return each engine's longest start of `prompt`, and the longest prefilled by `now`."""
         copies: Copies = {}
         stored = None
         for prefix_hash, token_count in reversed(_list_prefixes(prompt)):
             for load, used_at in reversed(self._uses_by_hash.get(prefix_hash, {}).items()):
                 if load not in copies:
                     copies[load] = Copy(token_count, used_at)
-                if stored is None and used_at < IN_PROGRESS:
+                if stored is None and used_at <= now:
                     stored = Copy(token_count, used_at)
         return copies, stored
 

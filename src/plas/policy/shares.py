@@ -31,7 +31,8 @@ class TenantShares:
 
     def add_young_service(self, tenant: Tenant, service_us: float) -> None:
         """Add an arriving call's expected service, or the error of that estimate at its end."""
-        backlog_us = self._backlogs_us.get(tenant, 0.0) + service_us
+        # One long call ends with all of its service at once, and is no flood.
+        backlog_us = self._backlogs_us.get(tenant, 0.0) + min(service_us, self._get_burst_us() / 2)
         self._backlogs_us[tenant] = backlog_us
         if backlog_us > self._get_burst_us() and tenant.admitted_count >= MIN_PROGRAM_COUNT:
             tenant.is_flooding = True
@@ -79,7 +80,8 @@ class TenantShares:
             budget_us -= served_us
             weight -= tenant.settings.weight
             # Calls that wait arrive no more, and would flood again as soon as they were released.
-            tenant.is_flooding &= backlog_us > served_us or tenant.queued_young_count > 0
+            queued_us = tenant.queued_young_count * tenant.call_us
+            tenant.is_flooding &= backlog_us > served_us or queued_us > burst_us / 2
             if backlog_us > served_us or tenant.is_flooding:
                 self._backlogs_us[tenant] = backlog_us - served_us
 
