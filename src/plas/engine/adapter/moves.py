@@ -76,7 +76,7 @@ def select_displaced_attempts(
 
     Those that were sent last lose the least work.
     """
-    spare = [r for r in requests.by_attempt.values() if r.attempt.scheduling.level >= EXCESS_LEVEL]
+    spare = [r for r in requests.spare.values() if r.attempt.scheduling.level >= EXCESS_LEVEL]
     if not spare:
         return []
     outputs = [0 if item.first_step is None else requests.get_progress(item)[0] for item in spare]

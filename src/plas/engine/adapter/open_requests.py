@@ -19,6 +19,7 @@ from plas.engine.adapter.tier_learner import Delay, Lookup
 from plas.engine.simulated.prefix_cache import Node
 from plas.protocol.cost_model import MAX_STEP_TOKENS, PS_PER_S
 from plas.protocol.engines import EngineSpec
+from plas.protocol.priority import BATCH, EXCESS
 
 PREFILL_MARGIN = 4.0
 """A prefill can take this many times its predicted duration before it counts as a wait."""
@@ -79,6 +80,8 @@ class OpenRequests:
         self.by_attempt: dict[int, OpenRequest] = {}
         self.prefilling: dict[int, OpenRequest] = {}
         """The part of `by_attempt` that has no token yet."""
+        self.spare: dict[int, OpenRequest] = {}
+        """The part of `by_attempt` in the batch and excess classes, promoted or not."""
         self.slots = SlotLimit(spec.max_num_seqs, info.max_num_seqs, time_scale)
         self.cache = CacheModel(spec.cache_tokens)
         self.calibration = Calibration(spec, time_scale)
@@ -147,6 +150,8 @@ class OpenRequests:
             request.first_token_at = started_at + self.predict_prefill_s(request)
             insort(self._predicted, request, key=attrgetter("first_token_at"))
         self.by_attempt[dispatch.attempt_id] = self.prefilling[dispatch.attempt_id] = request
+        if dispatch.priority.get_class() in (EXCESS, BATCH):
+            self.spare[dispatch.attempt_id] = request
         self._context_tokens += prompt_tokens
         self._last_sent = request
         if self.silence_started_at is None:
@@ -249,6 +254,7 @@ class OpenRequests:
         dispatch = request.attempt.dispatch
         self.update_predictions(now)
         del self.by_attempt[dispatch.attempt_id]
+        self.spare.pop(dispatch.attempt_id, None)
         context_tokens = request.prompt_tokens + request.output_tokens
         if self.prefilling.pop(dispatch.attempt_id, None) is None:
             self._decoding_tokens -= context_tokens
