@@ -12,19 +12,25 @@ import httpx
 import numpy as np
 
 from plas.bench.peers.engines import Fleet, deploy_engines
+from plas.bench.workload import read_workload
 from plas.deploy.local import LocalCluster
 from plas.runtime.children import PLAS_COMMAND
 
 
-def compare_outcomes(directory: Path, from_s: float, until_s: float) -> None:
+def compare_outcomes(workload: Path, directory: Path, from_s: float, until_s: float) -> None:
     """Score the short programs that both runs have finished, because they stop early."""
     runs = {}
+    short_ids = {
+        program.program_id
+        for program in read_workload(workload)
+        if len(program.calls) <= 20 and from_s <= program.arrival_s < until_s
+    }
     for name in ("replay", "simulate"):
         rows = map(json.loads, (directory / f"{name}.jsonl").read_text().splitlines())
         runs[name] = {
             row["program_id"]: (row["finish_s"] - row["arrival_s"]) / row["alone_s"]
             for row in rows
-            if row["finish_s"] and row["call_count"] <= 20 and from_s <= row["arrival_s"] < until_s
+            if row["finish_s"] and row["program_id"] in short_ids
         }
     program_ids = runs["replay"].keys() & runs["simulate"].keys()
     for name, slowdowns in runs.items():
@@ -62,18 +68,18 @@ def main() -> None:
             subprocess.run(command, stdout=log, stderr=log, check=False)
 
     fleet = Fleet(arguments.engines, arguments.engine_preset, time_scale, 1, arguments.vllm)
+    replay_options = ["--stream"] * arguments.stream
     if arguments.vllm:
+        replay_options.append("--real-model")  # Its chat template omits the tools.
         fleet.vllm_arguments.extend(("--enable-auto-tool-choice", "--tool-call-parser=hermes"))
     with deploy_engines(fleet, directory) as engines:
         options = [f"--server-url={url}" for url in engines.urls]
         with LocalCluster(directory / "cluster", *options, f"--time-scale={time_scale}") as cluster:
-            run_plas(
-                "replay", "--api=chat", f"--url={cluster.url}", *["--stream"] * arguments.stream
-            )
+            run_plas("replay", "--api=chat", f"--url={cluster.url}", *replay_options)
             print(httpx.get(f"{cluster.url}/v1/cluster").json()["models"][0]["tiers"])
     options = [f"--engines={arguments.engines}", f"--engine-preset={arguments.engine_preset}"]
     run_plas("simulate", "--stock-engines", *options)
-    compare_outcomes(directory, *arguments.window_s[:2])
+    compare_outcomes(Path(arguments.workload), directory, *arguments.window_s[:2])
 
 
 if __name__ == "__main__":
