@@ -68,7 +68,7 @@ def test_request_is_right_or_is_corrected_after_base_unknown(scripted, head, tur
         actual = scripted.owner.receive(calls.Submit)
         expected = build_submit("default", "p", "c", call, is_incremental=False)
     expected.request_id, expected.created_unix_s = actual.request_id, actual.created_unix_s
-    expected.model_name = "plas"
+    expected.model_name, expected.waits_for_admission = "plas", True
     expected.request_hash = scripted.gateway.prompts.hash.hash_request(CHAT, data)
     actual.sampling.request_id = actual.sampling.traceparent = ""
     expected.wait = calls.Wait.STREAM if "stream" in body else calls.Wait.ADMISSION_AND_FINAL
