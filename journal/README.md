@@ -81,6 +81,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [commit-pipeline](commit-pipeline.md): pipelined commits.
 - [store-writes](store-writes.md): bytes per call, and overlapping commits in PostgreSQL.
 - [deferred-archive](deferred-archive.md): the latency that archived prompts add.
+- [prompt-path](prompt-path.md): a prompt's path to a real server, and a saturated gateway.
 - [volatile-prompts](volatile-prompts.md): prompts that are not stored.
 - [wakeup-pacing](wakeup-pacing.md): pacing the event loop's wakeups.
 - [call-path-cost](call-path-cost.md): the CPU cost of the fixes in 0.4.0.
