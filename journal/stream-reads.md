@@ -50,6 +50,12 @@ was just as slow under the machine's load, so only fewer instructions helped.
 Text still passes through the scheduler. Its relay costs about 0.25 ms per call, and lets it count the tokens of a cancelled call
 and drop the previews of a replaced attempt.
 
+## Calls that moved between equal servers
+
+The rig's servers prefill at once. The ridge of the cost model held the step overhead at the ratio of all terms, so the server with the most
+prefills seemed to have steps of 0.2 ms instead of 25. The shard then aborted and moved 10% to 40% of the calls in bursts, each for another dispatch and
+request. The overhead now has its own ridge. In 34 s at 200 calls/s, the moves fell from 757 and 1,168 to 44, all in the first seconds.
+
 ## TLS and KV events
 
 Each completion and each probe had its own connection. With P-384, which this machine's OpenSSL prefers, a handshake cost the host 6.3 ms,

@@ -131,8 +131,9 @@ def _compile_splitter(
     """`literals` surround the counts, and the first ends the middle.
 
     The pattern skips the start and the middle, which a comparison with SIMD checks much faster.
+    It bounds the digits of a chunk's size, or a long hexadecimal text would take quadratic time.
     """
-    pattern = rb"[0-9a-f]++\r\n.{%d}%b.{%d}" % (start_bytes, _TEXT, middle_bytes)
+    pattern = rb"[0-9a-f]{1,5}+\r\n.{%d}%b.{%d}" % (start_bytes, _TEXT, middle_bytes)
     for name, literal in itertools.pairwise(literals):
         pattern += rb" ?(\d{1,7})" if name.endswith(b'"completion_tokens":') else rb" ?\d++"
         pattern += re.escape(literal)
