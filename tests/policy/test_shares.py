@@ -97,6 +97,26 @@ def test_only_many_programs_beside_another_tenant_are_a_flood(
     assert list_burst_classes(fleet, program_count, call_count) == expected_classes
 
 
+def test_excess_call_returns_to_the_foreground_queue_when_its_flood_ends():
+    fleet = PlasFleet(1)
+    for index in range(20):
+        fleet.add_program(f"other-{index}", f"other-{index}")
+    list_burst_classes(fleet, 120, 1)
+    burst_calls = list(fleet.bound_engines)[100:]
+    blocker = fleet.submit_call("other-0", 60_000)
+    fleet.add_program("last", "burst")
+    call = fleet.submit_call("last", 60_000)
+    for burst_call in burst_calls:
+        fleet.finish_call(burst_call)
+    for now in range(11, 40):
+        fleet.run_pass(now)
+    later_call = fleet.submit_call("other-1", 60_000)
+    fleet.finish_call(blocker)
+    fleet.remove_program(blocker.program)
+    fleet.run_pass(40)
+    assert call in fleet.bound_engines and later_call not in fleet.bound_engines
+
+
 def test_majority_of_tiny_programs_does_not_make_other_programs_long():
     fleet = PlasFleet(1)
     for index in range(5000):

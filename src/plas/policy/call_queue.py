@@ -59,22 +59,23 @@ class CallQueue:
         state.tenant.queued_young_count += is_young
         call.policy_state = QueueEntry(FOREGROUND, cost_us, is_young)
         self._not_promoted.push(call, call.wait_started_at)
-        if priority_class is FOREGROUND:
-            self._push_call(call, key)
-        else:
-            self.demote_call(call, priority_class, key)
+        self.move_call(call, priority_class, key)
 
-    def demote_call(self, call: OpenCall, priority_class: PriorityClass, key: float) -> None:
-        """Move a foreground or background call to a lower class. A spare class uses `key`."""
+    def move_call(self, call: OpenCall, priority_class: PriorityClass, key: float) -> None:
+        """Queue `call` in `priority_class`. Its weighted service is a background call's `key`."""
         self.require_promotion(call)
         entry = _get_entry(call)
+        self.call_count += (entry.priority_class in SPARE_CLASSES) - (
+            priority_class in SPARE_CLASSES
+        )
         entry.priority_class = priority_class
+        if priority_class in SPARE_CLASSES:
+            self._spare_queues[priority_class].add_call(call, entry.restriction, key)
+            return
         if priority_class is BACKGROUND:
             weight = get_program_state(call.member).tenant.settings.weight
-            self._push_call(call, call.program.attained_service_us / weight)
-        else:
-            self.call_count -= 1
-            self._spare_queues[priority_class].add_call(call, entry.restriction, key)
+            key = call.program.attained_service_us / weight
+        self._push_call(call, key)
 
     def update_restriction(self, call: OpenCall, restriction: Restriction) -> bool:
         """Move `call` to the heap of `restriction`, and return whether it was in another."""

@@ -153,7 +153,8 @@ class EnginePool:
         self.least_loaded: EngineLoad | None = None
         self.has_slow_links = False
         self.call_count = self.prompt_tokens = 0
-        """The totals of the shard's queued and bound calls."""
+        """The totals of the shard's queued and bound calls, without batch calls."""
+        self._batch_call_count = 0
         self._min_context_tokens = 0
         self._measured_terms: list[StepTerms] = []
         self._cursor = 0
@@ -188,14 +189,23 @@ class EnginePool:
             if self.by_name.get(engine.spec.name) is load:
                 del self.by_name[engine.spec.name]
 
+    def count_call(self, call: OpenCall, change: int) -> None:
+        """Add `call` to the totals, or remove it if `change` is -1."""
+        if call.program.is_batch:
+            self._batch_call_count += change
+        else:
+            self.call_count += change
+            self.prompt_tokens += change * call.prompt_tokens
+
     def update_least_loaded(self) -> None:
         self.least_loaded = min(self.loads, key=attrgetter("step_s"), default=None)
         self.has_slow_links = any(map(attrgetter("handle.has_slow_link"), self.loads))
 
     def bound_slot_wait_s(self) -> float:
         """Return the wait for a slot of a server that cannot preempt, behind all open calls."""
+        call_count = self.call_count + self._batch_call_count
         waits_s = (
-            load.blocked_s * math.ceil(self.call_count / (load.fraction * load.slot_count))
+            load.blocked_s * math.ceil(call_count / (load.fraction * load.slot_count))
             for load in self.loads
         )
         return max(waits_s, default=0.0)

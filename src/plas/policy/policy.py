@@ -234,8 +234,7 @@ class PlasPolicy:
         member = call.member
         state = get_program_state(member)
         state.call_count -= 1
-        self._pool.call_count -= 1
-        self._pool.prompt_tokens -= call.prompt_tokens
+        self._pool.count_call(call, -1)
         if not state.call_count:
             self._slots.remove_program(member.tenant, state.max_slot_count, state.is_batch)
         if engine is None:
@@ -363,8 +362,7 @@ class PlasPolicy:
             self._slots.add_program(call.member.tenant, state.max_slot_count, state.is_batch)
         state.call_count += 1
         self._raise_slots(call.member, count_slots(call.prompt_tokens + call.record.output_tokens))
-        self._pool.call_count += 1
-        self._pool.prompt_tokens += call.prompt_tokens
+        self._pool.count_call(call, 1)
         return state
 
     def _compute_priority(self, call: OpenCall, now: float) -> Priority:
@@ -468,13 +466,19 @@ class PlasPolicy:
             priority = self._update_priority(call, priority_class, now)
             if (new_class := priority.get_class()).value > priority_class.value:
                 # Its siblings have added service, or its tenant has begun to flood.
-                self._queue.demote_call(call, new_class, call.program.attained_service_us)
+                self._queue.move_call(call, new_class, call.program.attained_service_us)
                 continue
             cached = self._contexts.find_cached_engine(call)
             if new_class in SPARE_CLASSES:
                 load = self._spare_placement.select_engine(call, cached, new_class)
             else:
                 load = self._placement.select_engine(call, cached, priority, now)
+            is_flooding = get_program_state(call.member).tenant.is_flooding
+            if load is None and new_class is not priority_class and not is_flooding:
+                # Its tenant is within its share again.
+                key = self._placement.compute_queue_key(call, priority, now)
+                self._queue.move_call(call, new_class, key)
+                continue
             if load is None:
                 restriction = self._pool.get_restriction(call)
                 if not self._queue.update_restriction(call, restriction):

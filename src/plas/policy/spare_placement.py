@@ -18,8 +18,10 @@ from plas.protocol.priority import BATCH, EXCESS, Priority, PriorityClass
 RESERVED_SLOT_SHARE = 1 / 16
 """Streams leave this share of a real server's slots free, because they cannot be aborted."""
 BATCH_MARGIN = 0.2
+STORE_BATCH_MARGIN = -0.6
 EXCESS_MARGIN = 1.42
 """These calls may lengthen steps by this many overheads beyond `slowdown_target`."""
+MIN_STEP_RATIO = 1.2
 MAX_WATERMARK = 1.0
 """A program's first call can fill the cache. It is often the last, and has nothing to lose."""
 CACHED_CONTEXT_WEIGHT = 12
@@ -89,8 +91,9 @@ class SparePlacement:
         )
 
     def _get_step_ratio(self, priority_class: PriorityClass) -> float:
-        margin = EXCESS_MARGIN if priority_class is EXCESS else BATCH_MARGIN
-        return self._parameters.slowdown_target + margin
+        batch_margin = STORE_BATCH_MARGIN if self._has_store else BATCH_MARGIN
+        margin = EXCESS_MARGIN if priority_class is EXCESS else batch_margin
+        return max(self._parameters.slowdown_target + margin, MIN_STEP_RATIO)
 
     def _compute_watermark(self, call: OpenCall, load: EngineLoad, is_cached: bool) -> float:
         """Return the share of the cache that all contexts of `load` may take with `call`."""
