@@ -29,7 +29,7 @@ Small changes were therefore compared inside one process, alternating by server,
 | The timer, own sockets, and one typed `decode_lines` per read | The host fell from 10.8 to about 4.3 ms per call |
 | Batches, the gateway's template, and one small object per stream in the host | All roles fell from 9.7 to 8.0 ms, with about 0.5 ms from changes to the request path |
 | Byte comparison in place of httptools and `decode_lines` | 6.8 to 3.6 µs per read of four events, in a loop |
-| A period of 115 ms in place of 100 | 67 writes per call in place of 79 |
+| A period of 110 ms in place of 100 | 71 writes per call in place of 79. The p99 of the gaps exceeds the period by 11 to 17 ms unless the machine is overloaded, so 115 ms left no margin below 130 |
 | No probe per result | One connection per call, about 4% of the host. It was not timed singly |
 
 ## What failed, or gained too little
