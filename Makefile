@@ -35,7 +35,7 @@ sglang: .tools/sglang/.installed
 
 lock:
 	$(PYTHON) -m venv --clear build/lock
-	build/lock/bin/python -m pip install --quiet --editable ".[kubernetes,postgres,dev]"
+	build/lock/bin/python -m pip install --quiet --editable ".[kubernetes,otel,postgres,dev]"
 	echo "# Written by \`make lock\`." > requirements.lock
 	build/lock/bin/python -m pip freeze --exclude-editable >> requirements.lock
 
@@ -47,7 +47,7 @@ lock:
 	touch $@
 
 .venv/.dev-installed: pyproject.toml requirements.lock | .venv/pyvenv.cfg
-	$(PIP_INSTALL) --editable ".[kubernetes,postgres,dev]"
+	$(PIP_INSTALL) --editable ".[kubernetes,otel,postgres,dev]"
 	touch $@ .venv/.installed
 
 .tools/.installed: scripts/install-tools.sh scripts/install-vllm.sh | .venv/pyvenv.cfg
