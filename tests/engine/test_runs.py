@@ -25,7 +25,7 @@ from plas.protocol.engines import (
 from tests.engine.server_harness import Harness
 
 TOKENS = st.sampled_from(
-    ["a", " b", "\n", '"', "\\", "é", "😀", "data:", "\ndata: {}\n\n", "}", ""]
+    ["a", "f" * 200, " b", "\n", '"', "\\", "é", "😀", "data:", "\ndata: {}\n\n", "}", ""]
 )
 NULL_FIELDS = dict.fromkeys(["role", "content", "reasoning_content", "tool_calls"])
 """SGLang sends these in every delta."""

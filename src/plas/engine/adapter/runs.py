@@ -23,11 +23,13 @@ from plas.engine.adapter.chunks import (
 from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL, Preview
 
 MAX_EVENT_BYTES = 2048
-_TEXT = rb'((?:[^"\\]++|\\.)++)'
+_TEXT = rb'([^"]{1,128}+(?<!\\)(?=")|(?:[^"\\]|\\.){1,128}+(?="))'
+"""The first alternative is faster. The bounds keep a search of any input linear."""
+_COUNT_NAMES = (b'"completion_tokens":', b'"completion_tokens": ')
 
 _search_text = re.compile(rb'"(?:content|reasoning(?:_content)?|arguments)": ?"%b' % _TEXT).search
 _search_counts = re.compile(rb'"(?:total|completion)_tokens": ?\d').search
-_split_counts = re.compile(rb'(?<=_tokens":) ?\d+').split
+_split_counts = re.compile(rb'(?<=_tokens":)\d+|(?<=_tokens": )\d+').split
 _decode_chunk = msgspec.json.Decoder(Chunk).decode
 _decode_text = msgspec.json.Decoder(str).decode
 
@@ -101,7 +103,7 @@ def start_run(completion: Completion, event: bytes) -> Run | None:
     counts = _search_counts(rest)
     middle = rest[: counts.end() - 1] if counts else rest
     literals = tuple(_split_counts(rest[counts.start() :])) if counts else ()
-    count_names = sum(literal.endswith(b'"completion_tokens":') for literal in literals)
+    count_names = sum(literal.endswith(_COUNT_NAMES) for literal in literals)
     if target is None or bool(counts) != count_names or count_names != (chunk.usage is not None):
         return None
     split_events = _compile_splitter(len(start), len(middle), literals)
@@ -133,8 +135,8 @@ def _compile_splitter(
     The pattern skips the start and the middle, which a comparison with SIMD checks much faster.
     It bounds the digits of a chunk's size, or a long hexadecimal text would take quadratic time.
     """
-    pattern = rb"[0-9a-f]{1,5}+\r\n.{%d}%b.{%d}" % (start_bytes, _TEXT, middle_bytes)
+    pattern = rb"[0-9a-f]{1,5}+\r\n.{%d}+%b.{%d}+" % (start_bytes, _TEXT, middle_bytes)
     for name, literal in itertools.pairwise(literals):
-        pattern += rb" ?(\d{1,7})" if name.endswith(b'"completion_tokens":') else rb" ?\d++"
+        pattern += rb"([0-9]{1,7}+)" if name.endswith(_COUNT_NAMES) else rb"[0-9]++"
         pattern += re.escape(literal)
     return re.compile(pattern + (rb"\r\n" if literals else rb"()\r\n"), re.DOTALL).split
