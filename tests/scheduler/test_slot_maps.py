@@ -4,11 +4,35 @@ import random
 
 from msgspec.structs import replace
 
-from plas.protocol.slots import CellEntry, build_initial_map, has_missed_change
+from plas.protocol.slots import (
+    CellEntry,
+    Resize,
+    build_initial_map,
+    has_missed_change,
+    list_shards,
+    plan_assignment,
+)
 from plas.scheduler.server.leases import LeaseTable
 from plas.scheduler.server.slot_maps import replace_addresses
 from plas.store.interface import Membership, SchedulerRow
-from tests.store.test_backup_plan import generate_maps
+
+
+def generate_maps(rng):
+    """Return each version of the slot map of a fleet that is resized three times."""
+    maps = [build_initial_map([CellEntry(2)] * 2)]
+    for _ in range(3):
+        source = maps[-1]
+        cells = {cell: CellEntry(rng.randint(1, 3)) for cell in rng.sample(range(4), k=2)}
+        target = plan_assignment(source.assignment, dict.fromkeys(list_shards(cells), 1.0))
+        resize = Resize(len(maps), source.assignment, cells, target)
+        for changes in (
+            {"cells": source.cells | cells, "resize": resize},
+            {"assignment": target},
+            {"cells": cells, "resize": None},
+            {},  # Another change, such as an alias of a model.
+        ):
+            maps.append(replace(maps[-1], version=len(maps), **changes))
+    return maps
 
 
 def test_cell_outside_the_configuration_keeps_its_addresses_only_in_the_original_fleet():

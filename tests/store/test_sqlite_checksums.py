@@ -66,6 +66,7 @@ def remove_checksums(path, schema_version):
             connection.execute(f"ALTER TABLE layout DROP {column}")
         for table, column in columns.items():
             connection.execute(statement.format(table, column))
+        connection.execute("DROP INDEX expiring_tombstones")
         connection.execute("UPDATE layout SET schema_version = ?", (schema_version,))
 
 

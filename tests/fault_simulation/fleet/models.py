@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from plas.launcher.models import ModelOptions, assign_models
 from plas.runtime.config import ModelSettings
-from tests.fault_simulation.fleet.agents import Agent, build_program_path
+from tests.fault_simulation.fleet.agents import Agent, build_program_path, submit_call
 from tests.fault_simulation.fleet.deployment import Deployment
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.fleet.scenario import FAULT_DURATION_S, FleetScenario
@@ -58,19 +58,29 @@ class ModelAgent(Agent):
             path = build_program_path(program_id)
             page = await self._client.fetch(Request("GET", f"{path}/results"))
             state = await self._client.fetch(Request("GET", path))
-            if state.status == 410:
-                self.history.get_program(program_id).deletions.append(state.received_at)
+            if state.status == 410 or (state.status == 404 and self.history.can_forget(calls)):
+                program = self.history.get_program(program_id)
+                program.deletions.append(state.received_at)
+                program.confirmed_deletions.append((state.sent_at, state.received_at))
                 continue
             assert (page.status, state.status) == (200, 200), f"P1: {page}; {state}"
             results = {result["call_id"]: result for result in page.body["results"]}
             sequences = [result["sequence"] for result in page.body["results"]]
             assert sequences == list(range(1, len(results) + 1)), f"P2: {program_id}: {sequences}"
+            service = ledger.service_us[self.history.tenant, program_id]
+            if self.history.can_reuse(program_id):  # The others must belong to an expired program.
+                for call in (call for call in calls if call.call_id not in results):
+                    assert await submit_call(self._client, self.history, call) is None, (
+                        f"P1: {call}"
+                    )
+                calls = [call for call in calls if call.call_id in results]
+                service = {key: value for key, value in service.items() if key[0] in results}
             expected = [(call.call_id, call.find_result().model) for call in calls]
             listed = [
                 (key, item["model"]) for key, item in results.items() if key in dict(expected)
             ]
             assert listed == expected, f"P2: {program_id} lists {listed}, not {expected}"
-            work_us = sum(ledger.service_us[self.history.tenant, program_id].values())
+            work_us = sum(service.values())
             service_us = state.body["attained_service"]["service_us"]
             assert service_us >= work_us, f"P3: {program_id} has {service_us} of {work_us} us"
 
