@@ -34,6 +34,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 
 - [gateway-programs](gateway-programs.md): inferring the programs of stock clients.
 - [session-programs](session-programs.md): explicit programs on the shard of their session.
+- [cell-outage](cell-outage.md): new conversations in another cell, and how their follow-ups find them.
 - [request-hash](request-hash.md): recognizing a repeat by its bytes, not by its translation.
 - [gateway-translation](gateway-translation.md): forwarding, translating or rejecting each field.
 - [gateway-prompt-fidelity](gateway-prompt-fidelity.md): the same prompt as on the server's own route.

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import time
 from collections.abc import Callable, Iterator
 
 from plas.gateway.pending import Operation, ShardQueue, Usage
@@ -64,6 +65,8 @@ class CellLinks:
         self._has_joined = own_cell in slot_maps.current.cells
         self._on_message = on_message
         self._on_owner_change = on_owner_change
+        self._diverted_until: dict[int, float] = {}
+        """By cell, on the monotonic clock. It outlasts the cell's link, and a resize."""
         self.own_link = self._build_link(own_cell)
         self._links = {own_cell: self.own_link}
 
@@ -74,6 +77,10 @@ class CellLinks:
             link.task = asyncio.create_task(link.directory.run_remote())
         link.is_recently_used = True
         return link
+
+    def list_cells_with_diversions(self) -> list[int]:
+        """Return the cells that have announced recent calls of diverted programs."""
+        return [cell for cell, end in self._diverted_until.items() if end > time.monotonic()]
 
     def report_drain(self) -> None:
         """No client can fetch a result here any more, so retention must not count this gateway."""
@@ -127,6 +134,10 @@ class CellLinks:
         def report_owner_change(shard: int) -> None:
             self._on_owner_change(link.get_queue(shard))
 
+        def record_diversion(duration_s: float) -> None:
+            end = time.monotonic() + duration_s
+            self._diverted_until[cell] = max(end, self._diverted_until.get(cell, end))
+
         role = self._own_role if cell == self.own_cell else "remote"
         link: CellLink = CellLink(
             cell,
@@ -142,6 +153,7 @@ class CellLinks:
             ),
         )
         link.directory.is_gateway = self._accepts_requests
+        link.directory.on_diversion = record_diversion
         return link
 
     async def _find_map(self) -> None:

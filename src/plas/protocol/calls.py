@@ -168,6 +168,8 @@ class Submit(Request):
     """A new batch program gets an `AdmissionPending` instead of the error `program_rejected`."""
     session_hash: str = ""
     """If `program_id` does not exist, it gets a forwarding record to this session's slot."""
+    is_diverted: bool = False
+    """The root of `program_id` is a fallback for that of the request. See `Announcement`."""
 
 
 class GetCall(Request):

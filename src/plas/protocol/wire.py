@@ -118,6 +118,8 @@ class Announcement(Message):
     """Whether a gateway of the sender's own cell is connected."""
     wall_time: float = 0.0
     """The clock of its shards, in wall seconds."""
+    diversion_s: float = 0.0
+    """For this many more wall seconds, gateways must search for its shards' diverted programs."""
 
 
 ShardRequest = ProgramRequest | GetStats | GetUsage | GetUsageHistory | MergeUsage | ResizeRequest

@@ -52,11 +52,21 @@ class Owner(msgspec.Struct):
     commit_number: int = 0
     clock_offsets_s: tuple[float, ...] = (0.0,)
     """Of its latest announcements. Each is too low by the delay of its announcement."""
+    lost_at: float | None = None
+    """Unless it serves the shard and has its store, the monotonic time since which it does not."""
+    returned_at: float = 0.0
+    """When `lost_at` has last become None."""
 
     @property
     def clock_offset_s(self) -> float:
         """At most the lead of its `Announcement.wall_time` over the local monotonic clock."""
         return max(self.clock_offsets_s)
+
+    def set_available(self, is_available: bool) -> None:
+        if is_available and self.lost_at is not None:
+            self.lost_at, self.returned_at = None, time.monotonic()
+        elif not is_available and self.lost_at is None:
+            self.lost_at = time.monotonic()
 
 
 class MapRequest(msgspec.Struct):
@@ -91,10 +101,12 @@ class Directory:
         self.role = role
         self.listener_id, self.is_gateway = "", False
         """Those of `Ping`."""
+        self.on_diversion: Callable[[float], None] = lambda _: None
+        """Gets each positive `Announcement.diversion_s`."""
         self._config = config
         self._cell = cell
         self._slot_maps = slot_maps
-        self._owners: defaultdict[int, Owner] = defaultdict(Owner)
+        self._owners: defaultdict[int, Owner] = defaultdict(lambda: Owner(lost_at=time.monotonic()))
         self._credentials = build_credentials(config, cell)
         self._announced_addresses = list(addresses)
         self._announced_map_version: int | None = None
@@ -323,10 +335,16 @@ class Directory:
                 owner.has_slow_link = announcement.has_slow_link
                 owner.has_gateway = announcement.has_gateway
                 owner.has_store = announcement.has_store
+        for shard, owner in self._owners.items():
+            if owner.connection is connection:
+                owner.set_available(announcement.has_store and shard in announcement.epochs)
+        if announcement.diversion_s:
+            self.on_diversion(announcement.diversion_s)
 
     def _forget_connection(self, connection: rpc.Connection) -> None:
         self._clock_offsets_s.pop(connection, None)
         for shard, owner in list(self._owners.items()):
             if owner.connection is connection:
                 owner.connection = None
+                owner.set_available(False)
                 self._on_owner_change(shard)

@@ -60,6 +60,7 @@ def join_chat_stream(content):
 class HttpClient:
     def __init__(self, deployment, tenant, rng):
         self._deployment, self._tenant, self._rng = deployment, tenant, rng
+        self.timeouts_s = (1.0, 5.0, 40.0)
         self.draw_headers = dict
         """Returns further headers for one attempt of a request."""
 
@@ -67,7 +68,7 @@ class HttpClient:
         """Repeat `request` until its outcome is known."""
         while True:
             try:
-                async with asyncio.timeout(self._rng.choice([1.0, 5.0, 40.0])):
+                async with asyncio.timeout(self._rng.choice(self.timeouts_s)):
                     response = await self._send_request(request)
                 logger.debug(
                     "%s %s %s: %s", request.method, request.path, request.headers, response

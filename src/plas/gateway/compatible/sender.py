@@ -1,5 +1,6 @@
 """Identifies the call of a request of a compatible API, and starts the operations for it."""
 
+from collections.abc import Awaitable, Callable
 from functools import partial
 from math import inf
 
@@ -109,7 +110,7 @@ class CompletionSender(CallSender):
             try:
                 return decode(self.gateway.prompts, data, history, is_whole)
             except MissingInputError as error:
-                load_input = partial(self._start_load, error)
+                load_input = partial(self.start_task, error.load_input)
             if load_error := (yield load_input):
                 raise load_error
 
@@ -142,16 +143,18 @@ class CompletionSender(CallSender):
         prompt: calls.Prompt | calls.Error = yield partial(start_read, read)
         return prompt
 
-    def _start_load(self, missing: MissingInputError, resume: Resume) -> None:
-        async def load_and_resume() -> None:
+    def start_task(self, wait: Callable[[], Awaitable[None]], resume: Resume) -> None:
+        """The outcome of this step is the `HttpError` that `wait` raises, or None."""
+
+        async def wait_and_resume() -> None:
             try:
-                await missing.load_input()
+                await wait()
             except HttpError as error:
                 resume(error)
             else:
                 resume(None)
 
-        self.gateway.router.start_task(self.exchange, load_and_resume())
+        self.gateway.router.start_task(self.exchange, wait_and_resume())
 
     def _build_lookup(self, program_id: str, call_id: str) -> Submit:
         lookup = super()._build_lookup(program_id, call_id)

@@ -17,11 +17,18 @@ from plas.gateway.compatible.requests import Api, CompletionRequest, Parent
 from plas.gateway.compatible.sender import CompletionSender
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
+from plas.gateway.fallback_roots import derive_fallback_roots
 from plas.gateway.http.exchange import Exchange, HttpError
-from plas.gateway.identifiers import PROXY_REQUEST_ID_HEADER, bind_call_id, is_sdk_retry
+from plas.gateway.identifiers import (
+    PROXY_REQUEST_ID_HEADER,
+    bind_call_id,
+    find_bound_root,
+    is_sdk_retry,
+)
 from plas.gateway.large_bodies import check_body_size
 from plas.gateway.legacy import REUSE_CODES, deliver_duplicate_call, deliver_legacy_call
 from plas.gateway.steps import Steps, run_steps
+from plas.gateway.submission.diversion import Diversion
 from plas.gateway.submission.repeats import deliver_if_admitted, deliver_repeat
 from plas.gateway.tool_call_ids import decode_program_tag, find_program_tag
 from plas.protocol.call_keys import describe_expired_call, get_root, is_generated_call_id
@@ -74,7 +81,28 @@ class Submission(CompletionSender):
     def _look_up_and_submit(self, request: CompletionRequest, submit: Submit) -> Steps[None]:
         if not self.has_generated_id and self.is_inferred and request.parent is None:
             yield from self._look_up_other_roots(request, submit)
+        if self._can_be_diverted(request, submit):
+            has_history, probe = request.call.last_output is not None, partial(self._probe, request)
+            submit = yield from Diversion(self, submit, has_history, probe).select_submit()
         yield from self._submit(request, submit)
+
+    def _can_be_diverted(self, request: CompletionRequest, submit: Submit) -> bool:
+        """Return whether `request` names neither its call nor its program, but only a root."""
+        owners = self.gateway.owners
+        if len(owners.slot_map.cells) == 1 and not owners.cells.list_cells_with_diversions():
+            return False
+        if not (self.has_generated_id and self.is_inferred) or request.parent is not None:
+            return False
+        if self.session is not None:
+            return submit.program_id == self.session.root
+        return submit.program_id == build_successor_id(
+            submit.program_id, self.compute_call_digest()
+        )
+
+    def _probe(self, request: CompletionRequest, submit: Submit, requires_base: bool) -> Steps[str]:
+        submit.requires_program = True
+        misses = ("program_not_found", "base_unknown") if requires_base else ("program_not_found",)
+        return (yield from self._submit(request, submit, misses))
 
     def _list_program_ids(self) -> list[str]:
         """Return the programs whose roots can have the call, without a translation."""
@@ -84,7 +112,7 @@ class Submission(CompletionSender):
                 output = self.identity.translate_last_output()
                 program_ids.append(self._select_tagged_program(output))
             with suppress(HttpError):
-                program_ids.append(self.session.root if self.session else self._derive_program())
+                program_ids.append(self._select_session_program() or self._derive_program())
         return list(filter(None, dict.fromkeys(program_ids)))
 
     def _look_up_rejected_request(self, rejection: HttpError) -> Steps[None]:
@@ -157,12 +185,14 @@ class Submission(CompletionSender):
             submit.alias = session.root.encode()
         if request.parent is not None:
             return
-        if program_id := self._select_tagged_program(output):
+        program_id = self._select_tagged_program(output)
+        if program_id and program_id != (session and session.root):
             submit.program_id = program_id
+            submit.is_diverted = session is not None and get_root(program_id) != session.root
             # A tag has no checksum, so prose can look like one. A session's root is a checksum.
             submit.requires_program = not (session or (output and output.tool_calls))
         elif session is not None:
-            submit.program_id = session.root
+            submit.program_id = self._select_session_program()
         else:
             self._start_program(request, submit)
 
@@ -179,14 +209,33 @@ class Submission(CompletionSender):
 
     def _select_tagged_program(self, output: ChatMessage | None) -> str:
         tag = find_program_tag(output) if output else ""
-        return tag and decode_program_tag(tag, self.session.root if self.session else None)
+        if not tag or self.session is None:
+            return tag and decode_program_tag(tag, None)
+        root = self.session.root
+        if (program_id := decode_program_tag(tag, root)) != root:
+            return program_id
+        roots = derive_fallback_roots(self.gateway.owners.slot_map, self.tenant, root)
+        return (
+            program_id if get_root(program_id := decode_program_tag(tag, None)) in roots else root
+        )
+
+    def _select_session_program(self) -> str:
+        """The ID of a diverted call has its root."""
+        if self.session is None:
+            return ""
+        return self._derive_program() if find_bound_root(self.call_id) else self.session.root
 
     def _derive_program(self) -> str:
         root = select_root(self.tenant, self.call_id, self.identity.translate_opening(None))
         return build_successor_id(root, self.compute_call_digest())
 
-    def _submit(self, request: CompletionRequest, submit: Submit) -> Steps[None]:
-        """Send `submit`, and again in each form that avoids the error of the previous one."""
+    def _submit(
+        self, request: CompletionRequest, submit: Submit, misses: tuple[str, ...] = ()
+    ) -> Steps[str]:
+        """Send `submit`, and again in each form that avoids the error of the previous one.
+
+        Return only at an error whose code is in `misses`, with the program ID that has got it.
+        """
         parent, can_try_source = request.parent, True
         if parent is not None and self._needs_copy(parent, submit):
             # A result can outlive the text of its parent, which only an admission therefore reads.
@@ -202,6 +251,8 @@ class Submission(CompletionSender):
             submit, code = replace(submit, request_id=0), error.code
             if error.stored_call is not None:
                 yield from deliver_repeat(self, error.stored_call)
+            elif code in misses:
+                return submit.program_id
             elif code == "base_unknown" and submit.base_key:
                 submit = yield from self._add_whole_prompt(submit)
             elif code == "program_not_found" and submit.requires_program:
@@ -213,6 +264,7 @@ class Submission(CompletionSender):
                 submit.ignores_idle_program = True
                 self._move_to_program(submit, error.program_id)
             elif code in _SUCCESSOR_CAUSES and self._move_to_successor(submit, code):
+                submit.requires_program = bool(misses)
                 if parent is not None and submit.parent is not None:
                     submit = yield from self._copy_parent_prompt(parent, submit)
             else:
@@ -264,7 +316,7 @@ class Submission(CompletionSender):
             # A successor could run the call twice, because the program may accept a resubmission.
             message = "the program is at its limit of unfinished calls; resubmit the same call ID"
             raise HttpError(503, cause, message, FULL_PROGRAM_RETRY_AFTER_S)
-        submit.program_id, submit.requires_program = successor_id, False
+        submit.program_id = successor_id
         return True
 
 

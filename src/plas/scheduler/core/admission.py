@@ -10,6 +10,7 @@ from plas.scheduler.core import model_selection, submission
 from plas.scheduler.core.admission_queue import AdmissionQueue
 from plas.scheduler.core.aliases import Aliases, AliasTarget
 from plas.scheduler.core.commits import CommitQueue
+from plas.scheduler.core.diversions import Diversions
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.prompt_cache import PromptCache
@@ -44,6 +45,7 @@ class Admission:
         waiters: Waiters,
         statistics: Statistics,
         aliases: Aliases,
+        diversions: Diversions,
         prompt_cache: PromptCache,
     ) -> None:
         self._limits = limits
@@ -56,6 +58,7 @@ class Admission:
         self._waiters = waiters
         self._statistics = statistics
         self._aliases = aliases
+        self._diversions = diversions
         self._prompt_cache = prompt_cache
 
     def select_program(self, program: Program, request: Submit) -> Program:
@@ -112,6 +115,8 @@ class Admission:
         pool.counters.calls_admitted += 1
         self._programs.mark_active(program, now)
         self._join_pool(call, pool, now)
+        if request.is_diverted:
+            self._diversions.record_call()
         if request.is_session_alias:
             program.session_alias = request.alias
             self._aliases.register_session(program)
@@ -250,5 +255,9 @@ class Admission:
 
 
 def _can_join(program: Program, request: Submit, other_key: str) -> bool:
-    """A client's resubmission looks for its call under the root of `program`."""
-    return bool(request.retry_key) or get_root(other_key) == get_root(program.key)
+    """A client's resubmission looks for its call under the root of `program`.
+
+    Under a fallback root, an equal reply of another root is a coincidence.
+    """
+    is_movable = bool(request.retry_key) and not request.is_diverted
+    return is_movable or get_root(other_key) == get_root(program.key)

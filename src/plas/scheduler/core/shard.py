@@ -37,6 +37,7 @@ from plas.scheduler.core.admission import Admission
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.call_index import CallIndex
 from plas.scheduler.core.commits import CommitQueue, Ready, Transaction
+from plas.scheduler.core.diversions import Diversions
 from plas.scheduler.core.host_prompts import HostPrompts
 from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.late_changes import LateChanges
@@ -120,6 +121,7 @@ class Shard:
         self._logged_nodes = self.lost_hosts, self.peak_node_counts
         self.retention_clock = clock = RetentionClock(replay, now / time_scale, time_scale)
         self._late_changes = LateChanges(clock, record.missed_uptime_s, time_scale, now)
+        self.diversions = Diversions(clock, record.diverted_until_uptime_s)
         self._usage = UsageTotals(record.usage_origin, replay.usage, commits)
         self._usage.set_time(now / time_scale)
         for item in record.unreported_attempts:
@@ -208,6 +210,7 @@ class Shard:
             hosts, pools, lifecycle, waiters, self._usage, self._counts, self.sharing
         )
         admission = Admission(
+            diversions=self.diversions,
             limits=self.limits,
             pools=pools,
             commits=commits,
@@ -466,6 +469,7 @@ class Shard:
             pools=tuple(pool.build_record() for pool in self.pools),
             time_scale=self._time_scale,
             missed_uptime_s=self._late_changes.missed_uptime_s,
+            diverted_until_uptime_s=self.diversions.until_uptime_s,
             legacy_outages=self.retention_clock.legacy_outages,
             unreported_attempts=tuple(self._usage.unreported_attempts.values()),
             import_positions=tuple(self._exporter.import_positions.values()) if self._guard else (),

@@ -330,6 +330,8 @@ class ShardRecord(Record):
     """That of `LateChanges`."""
     pools: tuple[PoolRecord, ...] = ()
     import_positions: tuple[ImportPosition, ...] = ()
+    diverted_until_uptime_s: float = 0.0
+    """That of `Diversions`."""
 
 
 class TransferredKeysRecord(Record):

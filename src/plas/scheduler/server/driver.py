@@ -416,6 +416,9 @@ class SchedulerServer:
         """Send the messages of `shard`, and return its next batch if `max_in_flight` allows one."""
         connections = self._peers.connections
         ready = shard.take_ready(self.read_clock(), max_in_flight)
+        if shard.diversions.needs_announcement:
+            shard.diversions.needs_announcement = False
+            self._announce()
         for peer, message in ready.messages:
             connection = connections.get(peer)
             if connection is not None:
@@ -451,6 +454,7 @@ class SchedulerServer:
             has_store=self.has_store(),
             has_gateway=self.count_responsive_peers("gateway") > 0,
             wall_time=self._wall_clock.get_time(),
+            diversion_s=max((shard.diversions.get_remaining_s() for shard in shards), default=0.0),
             recovery_version=self.recovery_version,
             commit_numbers={shard.index: shard.commit_number for shard in shards},
         )

@@ -1,0 +1,52 @@
+# New conversations during the outage of a cell
+
+## Problem
+
+While a cell was out, every new conversation that hashed to it failed after three attempts of 30 s, although the balancer had moved its
+servers to the other cell within about 6 s. Only a request that no shard can have seen may go elsewhere, and a gateway keeps no state,
+so the difficulty is to find that program again from a follow-up that names only its root.
+
+## Design
+
+- **Fallback roots.** Each root has a fixed list of them. The first is in another initial cell. After a resize four are in use, since any can
+  share the root's cell. A list that depended on the current map would lose its programs at each resize.
+- **Most follow-ups need no search.** A diverted program's ID has its fallback root, and so do its call IDs, tool call IDs and response IDs.
+- **The others probe,** with `requires_program`: first their own shard, then the fallback roots. While their shard is out, a session's follow-up
+  must also extend a prompt of the diverted program, because a side call of an existing session looks new and is diverted too.
+- **Probes happen only around an outage.** A shard logs that it has admitted a diverted call, and announces that for an hour. Otherwise an
+  untagged call of a fleet with several cells pays 9 µs to locate its roots, or 21 µs after a resize, on a shared machine.
+- **A proxy's resend** looks like a first attempt, and HAProxy resends after 30 s. The proxy therefore states when it received the request,
+  and only one that arrived after the loss is diverted.
+- **A new conversation waits in the gateway** during the first 6 s, unsent, so that it can still be diverted.
+
+## Results
+
+The failure rig: 2 cells, 6 mock servers at load 0.7, the stock OpenAI client behind nginx, and an outage of 120 s, on a shared machine.
+The old version ran once, between the two runs of the new one. The first of those preceded the fixes below.
+
+| Killed in one cell | Version | New conversations that failed | Completed calls | Failed calls | Recovery, s |
+|---|---|---|---|---|---|
+| Store and schedulers | Old | 102 of 679 | 1,738 | 172 | Over 140 |
+| | New | 0 of 672; 0 of 655 | 2,977; 2,878 | 58; 55 | 10; 8 |
+| Every node and server | Old | 108 of 672 | 1,588 | 170 | Over 140 |
+| | New | 0 of 657; 0 of 669 | 2,139; 2,153 | 50; 37 | 115; 101 |
+
+Completed calls are those during the outage. No run had a wrong answer or a split program. The remaining failures are calls of existing programs.
+
+## What the seeded simulation found
+
+| Seed | Cause | Change |
+|---|---|---|
+| 120, 130 | A gateway that had restarted, or had been cut off with the cell, had missed the announcement | After a miss, a request waits 3 to 6 s for a lost fallback shard |
+| 190 | A probe without an alias made a resize mark its program ID as absent, and the next probe's alias was not looked up | The two probes have different program IDs |
+| 121, 175 | Programs that were never diverted were split during a resize | None. The check omits calls with IDs, as in 121. Seed 175 still fails; a takeover between an export and its import loses reply aliases without any diversion too |
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Always probe after a miss | Two more commits for every new program, for ever |
+| The returning cell reads a list of diverted programs | It would wait for other cells, and does not know of a partition |
+| The outage in the slot map | The deciding cell can be the one that is out |
+| Divert no sessions | Claude Code, Codex and OpenCode all send one |
+| Wait without a limit for a fallback cell that a gateway has never heard | One cell's outage would stall new programs of the others |

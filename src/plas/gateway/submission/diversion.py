@@ -1,0 +1,139 @@
+"""Diverts a new conversation from a shard that is out, and finds diverted programs again.
+
+This applies to a call without a client's ID whose request names only its root. A *probe* is a
+`Submit` that can join a call or continue a program, and starts none. See journal/cell-outage.md.
+"""
+
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+
+from msgspec.structs import replace
+
+from plas.gateway.compatible.programs import build_successor_id
+from plas.gateway.compatible.sender import CompletionSender
+from plas.gateway.fallback_roots import OUTAGE_TIMEOUT_S, Location, list_locations, wait_while
+from plas.gateway.identifiers import PROXY_REQUEST_TIME_HEADER, bind_call_id
+from plas.gateway.steps import Steps
+from plas.protocol.call_keys import get_root
+from plas.protocol.calls import Submit
+
+Probe = Callable[[Submit, bool], Steps[str]]
+"""Delivers the call, or returns the last program ID that it has missed. With True, an unknown
+`base_key` is a miss."""
+
+RECONNECT_TIMEOUT_S = 3.0
+"""How long a request that its own shard does not know waits for a lost fallback shard."""
+REPEAT_WINDOW_S = 60.0
+"""For this long after a shard's return, an unmarked request can repeat a diverted call."""
+
+
+def _has_arrived_in_outage(home: Location, arrived_at: float | None) -> bool:
+    """Return whether `home` is out, and cannot have admitted an earlier attempt of the request."""
+    lost_at = home.owner.lost_at
+    if lost_at is None or arrived_at is None:
+        return False
+    return arrived_at > lost_at and home.is_lost_for(OUTAGE_TIMEOUT_S)
+
+
+class Diversion:
+    def __init__(
+        self, sender: CompletionSender, submit: Submit, has_history: bool, probe: Probe
+    ) -> None:
+        self._sender = sender
+        self._submit = submit
+        self._has_history = has_history
+        self._probe = probe
+        self._is_new = not (
+            has_history or submit.is_retry or (sender.session and sender.session.is_subagent)
+        )
+
+    def select_submit(self) -> Steps[Submit]:
+        """Deliver the call if a probe finds its program. Otherwise return what starts one."""
+        sender, submit = self._sender, self._submit
+        owners = sender.gateway.owners
+        home, *fallbacks = list_locations(owners, sender.tenant, get_root(submit.program_id))
+        yield from self._wait_while(partial(self._must_wait, home, fallbacks))
+        available = [item for item in fallbacks if item.is_available()]
+        is_settled = self._is_new or len(available) == len(fallbacks)
+        if is_settled and home.is_available() and not owners.cells.list_cells_with_diversions():
+            return submit
+        arrived_at = self._find_arrival_time()
+        if not home.is_available():
+            yield from self._probe_before_home(available)
+        elif submit.is_retry or (arrived_at or 0) < home.owner.returned_at + REPEAT_WINDOW_S:
+            yield from self._probe_fallbacks(available, alias=b"")
+        target = next((item for item in available if item.cell != home.cell), None)
+        if target and self._is_new and _has_arrived_in_outage(home, arrived_at):
+            return self._divert(target)
+        if submit.alias or submit.is_retry:
+            missed_id = yield from self._probe(self._restore(), False)
+            # A session whose first program has ended in its own shard has not begun elsewhere.
+            if missed_id == submit.program_id and not self._is_new:
+                available = yield from self._wait_for_fallbacks(fallbacks)
+            yield from self._probe_fallbacks(available, submit.alias)
+        return self._restore()
+
+    def _wait_while(self, condition: Callable[[], bool]) -> Steps[None]:
+        if condition():
+            yield partial(self._sender.start_task, partial(wait_while, condition))
+
+    def _wait_for_fallbacks(self, fallbacks: list[Location]) -> Steps[list[Location]]:
+        """Return those to probe. This gateway can have missed an announcement of a lost one."""
+        deadline = time.monotonic() + RECONNECT_TIMEOUT_S
+
+        def can_return(item: Location) -> bool:
+            return item.is_failing_over() or (
+                not item.is_available() and time.monotonic() < deadline
+            )
+
+        yield from self._wait_while(lambda: any(map(can_return, fallbacks)))
+        cells = self._sender.gateway.owners.cells.list_cells_with_diversions()
+        return [item for item in fallbacks if item.is_available() or item.cell in cells]
+
+    def _must_wait(self, home: Location, fallbacks: list[Location]) -> bool:
+        """A request that has been sent to its shard can no longer be diverted."""
+        is_connecting = any(item.is_connecting() for item in (home, *fallbacks))
+        return is_connecting or (self._is_new and home.is_failing_over())
+
+    def _find_arrival_time(self) -> float | None:
+        """Return the monotonic time of the request's first arrival, unless a proxy hides it."""
+        with suppress(KeyError, ValueError):
+            age_s = time.time() - float(self._sender.headers[PROXY_REQUEST_TIME_HEADER])
+            return time.monotonic() - age_s
+        return time.monotonic() if self._submit.is_first_send else None
+
+    def _probe_before_home(self, fallbacks: list[Location]) -> Steps[None]:
+        """A session can also have a program in its own shard, so its alias alone proves nothing."""
+        submit = self._submit
+        if not submit.is_session_alias:
+            yield from self._probe_fallbacks(fallbacks, submit.alias)
+        elif submit.base_key or not (self._has_history or submit.is_retry):
+            yield from self._probe_fallbacks(fallbacks, submit.alias, requires_base=True)
+        else:
+            yield from self._probe_fallbacks(fallbacks, alias=b"")
+
+    def _probe_fallbacks(
+        self, fallbacks: list[Location], alias: bytes, requires_base: bool = False
+    ) -> Steps[None]:
+        for location in fallbacks:
+            probe = replace(self._divert(location), alias=alias)
+            if not alias:  # A resize looks for an alias only once for each absent program ID.
+                digest = self._sender.compute_call_digest()
+                probe.program_id = build_successor_id(location.root, digest[::-1])
+            yield from self._probe(probe, requires_base)
+
+    def _divert(self, location: Location) -> Submit:
+        """The call's ID has the root, so that a resubmission with that ID finds it."""
+        sender = self._sender
+        sender.call_id = bind_call_id(self._submit.call_id, location.root)
+        program_id = build_successor_id(location.root, sender.compute_call_digest())
+        submit = replace(self._submit, program_id=program_id, call_id=sender.call_id)
+        sender.mark_inferred(submit)
+        submit.is_diverted = True
+        return submit
+
+    def _restore(self) -> Submit:
+        self._sender.call_id = self._submit.call_id
+        return replace(self._submit)
