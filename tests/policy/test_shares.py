@@ -131,10 +131,10 @@ def test_one_long_call_among_many_short_programs_is_no_flood():
     fleet = PlasFleet(1)
     for index in range(20):
         fleet.add_program(f"other-{index}", f"other-{index}")
+    fleet.add_program("next", "busy")
     for index in range(30):
         fleet.policy.record_admission("busy", False)
         fleet.serve_program(f"p{index}", "busy", 1000)
     fleet.run_pass(5)
     fleet.serve_program("long", "busy", 5_000_000)
-    fleet.add_program("next", "busy")
     assert fleet.priorities[fleet.submit_call("next", 10)].get_class() is FOREGROUND

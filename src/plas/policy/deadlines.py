@@ -32,8 +32,9 @@ MIN_WEIGHT = 0.015
 """A call's own delay counts this much more, so that calls with ample slack balance the load."""
 MAX_WEIGHT_RATIO = 1.001
 MAX_AVOIDANCE_SHARE = 0.5
-"""A call with slack avoids the engines above that multiple of the mean weight, until it has waited
-for this share of the promotion threshold. Engines that run full are then worth more."""
+BACKLOG_S = 5.0
+"""Calls with slack avoid the engines above that multiple of the mean weight, except for this long
+after one has waited for that share of the promotion threshold. Full engines are then worth more."""
 LIGHT_STEP_RATIO = 1.25
 """An engine whose steps stay within this multiple of an idle one's delays no call."""
 HOST_CHANGE_S = 0.02
@@ -43,6 +44,8 @@ PREFILL_MARGIN = 1.2
 RESERVED_ENGINE_SHARE = 1 / 16
 RESERVE_TIMEOUT_S = 300.0
 """The reserved engines take all calls again after this long without a call that can use them."""
+MAX_RISE_SHARE = 0.75
+"""A waiting call gets at most this share of the cache that is kept for urgent calls."""
 MAX_WAIT_SHARE = 0.9
 """Every call is due within this share of the promotion threshold."""
 
@@ -66,6 +69,7 @@ class DeadlinePlacement(Placement):
         self._reserve_needed_at = -math.inf
         self._last_released: list[EngineLoad] = []
         self._step_s = 1.0
+        self._avoids_from = -math.inf
 
     def update_engines(self, now: float) -> None:
         loads = self._pool.loads
@@ -98,7 +102,7 @@ class DeadlinePlacement(Placement):
         is_urgent = self.passes_queue(call, priority)
         low, high = self._parameters.restore_watermark, self._parameters.pause_watermark
         waited_share = (now - call.wait_started_at) / self._threshold_s
-        watermark = high if is_urgent else low + (high - low) * min(waited_share, 1.0)
+        watermark = high if is_urgent else low + (high - low) * min(waited_share, MAX_RISE_SHARE)
         copies, stored = self.find_copies(call, cached, now)
         loads = self._list_candidates(call, copies, priority_class)
         if len(loads) < len(pool.loads) and not pool.has_slow_links:  # They are a sample.
@@ -107,7 +111,9 @@ class DeadlinePlacement(Placement):
         # Calls with slack avoid the engines on which the others gather, but never all engines.
         weights = [load.deadline_weight for load in loads if not load.is_reserved]
         max_weight = math.inf
-        if weights and not is_urgent and waited_share < MAX_AVOIDANCE_SHARE:
+        if waited_share > MAX_AVOIDANCE_SHARE:
+            self._avoids_from = now + BACKLOG_S
+        if weights and not is_urgent and now >= self._avoids_from:
             max_weight = MAX_WEIGHT_RATIO * sum(weights) / len(weights)
         slack_steps = max(self._count_slack_steps(priority), 0.0)
         hosts = {load.handle.incarnation for load in copies}

@@ -5,7 +5,7 @@ import math
 import msgspec
 
 from plas.policy.admission import Admission
-from plas.policy.contexts import ProgramState
+from plas.policy.contexts import ProgramState, get_program_state
 from plas.policy.demand import DemandAverages, DemandEstimator
 from plas.policy.parameters import PlasParameters
 from plas.policy.priority import HISTORY_S, SavedScale, ServiceScale, update_relaxation
@@ -20,6 +20,11 @@ DEFERRABLE_AGE_S = 60.0
 """A program that would have run this long alone has the slack to wait in the queue."""
 MAX_FOREGROUND_SHARE = 0.9
 """A store raises the service scale no further, so that some work can always be deferred."""
+
+
+def _is_deferrable(call: OpenCall) -> bool:
+    program = call.program
+    return call.runnable_at - program.admitted_at - program.delay_s > DEFERRABLE_AGE_S
 
 
 class SavedState(msgspec.Struct):
@@ -66,7 +71,12 @@ class LoadMonitor:
         is_larger = scale_us < minority_us < math.inf
         return minority_us if is_larger and not state.is_in_majority else scale_us
 
-    def is_young(self, state: ProgramState) -> bool:
+    def is_young(self, call: OpenCall) -> bool:
+        """Return whether `call` is within the service scale, and cannot be deferred."""
+        is_within_scale = self._is_within_scale(get_program_state(call.member))
+        return is_within_scale and not (self._has_store and _is_deferrable(call))
+
+    def _is_within_scale(self, state: ProgramState) -> bool:
         """A batch program has no service scale, and is young until its first service."""
         if state.is_batch:
             return not state.counted_total_us
@@ -74,7 +84,7 @@ class LoadMonitor:
         return state.counted_total_us <= weight * self.get_scale_us(state)
 
     def count_service(
-        self, call: OpenCall, state: ProgramState, priority_class: PriorityClass, now: float
+        self, call: OpenCall, state: ProgramState, priority_class: PriorityClass
     ) -> None:
         """Load counts this model's service. The scale, like priority, counts that of all models."""
         service_us, total_us = call.member.service_us, call.program.attained_service_us
@@ -84,11 +94,11 @@ class LoadMonitor:
             self.scale.add_service(state.counted_total_us, total_us, new_us)
             if not state.is_in_majority:
                 self._minority_scale.add_service(state.counted_total_us, total_us, new_us)
-            if self.is_young(state):
+            if self.is_young(call):
                 self.shares.add_young_service(tenant, new_us - tenant.call_us)
+            if self._is_within_scale(state):
                 self._young_us += new_us
-                if now - call.program.admitted_at - call.program.delay_s > DEFERRABLE_AGE_S:
-                    self._deferrable_us += new_us
+                self._deferrable_us += new_us * _is_deferrable(call)
         tenant.add_service(new_us, priority_class)
         state.counted_service_us, state.counted_total_us = service_us, total_us
 

@@ -190,7 +190,7 @@ class PlasPolicy:
         is_restart = len(call.record.depends_on) > 1 or not call.parent_tokens
         if is_restart and state.branches and member.open_call_count == 1:
             self._release_contexts(member, self._contexts.abandon_contexts(state), call.prompt)
-        if not state.is_batch and self._monitor.is_young(state):
+        if not state.is_batch and self._monitor.is_young(call):
             self._monitor.shares.add_young_service(state.tenant, state.tenant.call_us)
         priority = self._compute_priority(call, now)
         priority_class = priority.get_class()
@@ -214,7 +214,7 @@ class PlasPolicy:
         key = self._placement.compute_queue_key(call, priority, now)
         if priority_class in SPARE_CLASSES:
             # A young program goes on while its context is cached, as it would in the foreground.
-            is_cached = cached and priority_class is EXCESS and self._monitor.is_young(state)
+            is_cached = cached and priority_class is EXCESS and self._monitor.is_young(call)
             key = -math.inf if is_cached else call.program.attained_service_us
         self._queue_call(call, priority_class, key, now)
         if has_timed_out:
@@ -241,7 +241,7 @@ class PlasPolicy:
             self._queue.remove_call(call)
             state.next_promotion_at = min(state.next_promotion_at, now)
             return
-        self._monitor.count_service(call, state, get_binding(call).priority_class, now)
+        self._monitor.count_service(call, state, get_binding(call).priority_class)
         if report is not None and report.prefill_tokens:
             self._discount_recompute(call, engine, report)
         parent = state.find_branch(call)
@@ -370,7 +370,7 @@ class PlasPolicy:
         weight = state.tenant.relative_weight
         if state.is_batch:
             return self._spare_placement.build_priority(BATCH, weight)
-        if monitor.shares.is_above_share(state.tenant, monitor.is_young(state)):
+        if monitor.shares.is_above_share(state.tenant, monitor.is_young(call)):
             return self._spare_placement.build_priority(EXCESS, weight)
         target, scale_us = monitor.slowdown_target, monitor.get_scale_us(state)
         if self._placement.has_store:  # All calls are then ordered by deadline.
@@ -434,7 +434,7 @@ class PlasPolicy:
         shared_tokens = call.parent_tokens if call.member.scheduled_count > 1 else 0
         shared_tokens = max(shared_tokens, self._placement.count_stored_tokens(call, now))
         cost_us = estimate_promotion_us(spec, call.prompt_tokens, shared_tokens)
-        is_young = self._monitor.is_young(get_program_state(call.member))
+        is_young = self._monitor.is_young(call)
         self._queue.add_call(call, priority_class, int(cost_us), key, is_young)
 
     def _serve_promotions(self, now: float) -> None:
