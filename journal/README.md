@@ -81,6 +81,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [commit-path](commit-path.md): a shorter commit path.
 - [commit-pipeline](commit-pipeline.md): pipelined commits.
 - [store-writes](store-writes.md): bytes per call, and overlapping commits in PostgreSQL.
+- [vacuum-writes](vacuum-writes.md): what 0.4.0 added to those bytes, and the floor.
 - [deferred-archive](deferred-archive.md): the latency that archived prompts add.
 - [prompt-path](prompt-path.md): a prompt's path to a real server, and a saturated gateway.
 - [volatile-prompts](volatile-prompts.md): prompts that are not stored.

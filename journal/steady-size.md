@@ -23,6 +23,12 @@ A tombstone of an earlier release stays. It has only digests, so nothing says wh
 The session's ID names its first program, so a later program of the session can get the ID of an expired one.
 Keeping those tombstones would have grown the store with every session, and protected no call.
 
+## Measurements
+
+`python -m journal.experiments.store_size DIR STORE` sends 200 calls/s with sessions and a retention of 10 s, here for 120,000 calls. In the
+second half, both stores had 700 to 1,500 rows of programs and 10,000 to 23,000 index rows, as the purges of the log came and went. The SQLite file
+stayed at 96 MB for the last 180 s. PostgreSQL's tables without the log were at 39.9 MB, and grew by 1 MB in the last 120 s, less in each minute.
+
 ## Retention during a resize
 
 Only rows of reassigned slots are skipped. `ReadExpired` returns the oldest rows, so skipped ones would hide all others. They
