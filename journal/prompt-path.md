@@ -70,6 +70,7 @@ About half of that decodes JSON strings for the segments, whose token counts and
 | All connections, 16 completions per iteration, and 503 above a predicted wait of 5 s (chosen) | 0.1 to 0.4 | 276 | 254 |
 
 Reading and rejecting the excess costs the rest. Accepted calls still waited 10 s there, because the rate fell while they waited.
+The limit is now 10 s, because 5 s rejected 1,026 calls while one gateway took 4,000 new Responses sessions at 300 calls/s.
 
 ## Not built, or no gain
 

@@ -13,7 +13,7 @@ from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.http.server import HttpServer
 
 REQUESTS_PER_ITERATION = 16
-MAX_WAIT_S = 5
+MAX_WAIT_S = 10
 """A request that would wait longer is rejected at once."""
 RETRY_AFTER_S = 1.0
 
