@@ -26,11 +26,12 @@ shared machine with a load of 33 to 45, so only the bytes are reliable.
 | No ANALYZE, cost limit 1,000 | 43.5 | 440 |
 | TOAST options restored | 36.9 | 461 |
 | Those options, no ANALYZE, cost limit 400, in 30 s | 33.8 | 258 |
+| Adopted: those options, no ANALYZE of results, cost limit 200 | 35.2 | 229 |
 | No autovacuum, as a bound | 34.7 | 227 |
 | `shared_buffers` of 1 GB | 38.2 | 815 |
 | `bgwriter_flush_after = 0` | 31.2, with the rest still in the page cache | 5,081, at the checkpoint |
 
-The fifth row is adopted, with a limit of 200 because the first vacuum after a checkpoint logs whole pages. The row with a limit of 1,000 shows the true cost before: the limit of 100 only deferred it.
+The limit stays low because the first vacuum after a checkpoint logs whole pages. The row with a limit of 1,000 shows the true cost before: the limit of 100 only deferred it.
 Disabling the early vacuum would have looked as good in 75 s, and would have deferred the same writes to the freeze.
 
 ## The full command
@@ -47,7 +48,8 @@ plas bench --store postgres --rate 20000 --programs 40000 --engines 400 --schedu
 | ebf8cea | 11,512; 11,634; 14,716 | 9.1; 6.2; 5.2 | 12; 9; 11 | 35.8; 36.0; 36.5 | 409; 268; 216 | 342; 354; 309 | 1.4; 1.4; 1.5 |
 | 33638af4 | 11,319; 12,953; 14,977 | 11.1; 9.0; 7.0 | 71; 70; 9 | 35.5; 35.6; 35.2 | 250; 232; 210 | 574; 515; 371 | 3.5; 3.2; 1.5 |
 
-The first two runs of the second row have a defect that 0.4.0 did not show: some calls waited for 70 s. An overload of four schedulers on eight cores did not reproduce it.
+The first two runs of the second row have a defect that 0.4.0 did not show: some calls waited for 70 s. Overloads of three and four schedulers on eight cores, one with a takeover, did not reproduce it.
+Only those two runs had time in the policy's queue, and their gateways took more CPU too. An untested guess is a shard with too few engines, whose calls were resent after `shard_at_capacity`.
 
 ## Scheduler CPU
 
