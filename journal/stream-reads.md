@@ -32,6 +32,13 @@ Small changes were therefore compared inside one process, alternating by server,
 | A period of 110 ms in place of 100 | 71 writes per call in place of 79. The p99 of the gaps exceeds the period by 11 to 17 ms unless the machine is overloaded, so 115 ms left no margin below 130 |
 | No probe per result | One connection per call, about 4% of the host. It was not timed singly |
 
+On an idle EPYC, alternating with sglang-router, the result was 6.4 to 7.0 ms per call against 8.9 to 10.4
+([the runs](../docs/performance.md#streams-on-real-servers)). The ratio of 0.69 to 0.76 misses both 0.5 and 0.65. The host takes 2.7 to 3.0 ms, the gateway 2.2,
+the scheduler 1.2 to 1.5 and the store 0.3. Responses, on the shared machine, took 0.5 ms more than chat in the gateway.
+
+Reads and previews are now about 2.6 ms of that. The rest is work per call, spread over hundreds of functions that each run cold.
+Only larger batches make it cheaper: one busy host gave 0.63, but a p99 of 745 ms for the first token.
+
 ## What failed, or gained too little
 
 | Attempt | Result |
