@@ -97,6 +97,16 @@ def test_only_many_programs_beside_another_tenant_are_a_flood(
     assert list_burst_classes(fleet, program_count, call_count) == expected_classes
 
 
+def test_overload_by_everybody_makes_no_excess_calls():
+    fleet = PlasFleet(1)
+    tenants = [name for index in range(10) for name in ("largest", f"a{index}", f"b{index}")]
+    for index, tenant in enumerate(tenants * 20):
+        fleet.policy.record_admission(tenant, False)
+        fleet.serve_program(f"p{index}", tenant, TYPICAL_PROGRAM_US // 2)
+        fleet.run_pass(index / 8)
+    assert {priority.get_class() for priority in fleet.priorities.values()} == {FOREGROUND}
+
+
 def test_excess_call_returns_to_the_foreground_queue_when_its_flood_ends():
     fleet = PlasFleet(1)
     for index in range(20):

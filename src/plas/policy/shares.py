@@ -16,6 +16,10 @@ BURST_S = 2.0
 """A tenant floods once its backlog in the fluid queue exceeds this much of the engines' time."""
 MIN_PROGRAM_COUNT = 8
 """A flood has this many new programs per minute. Fewer, however large, soon lose their priority."""
+MIN_SHARE = 0.45
+MIN_QUEUED_COUNT = 64
+"""It also has this share of all new programs or of all service, or this many young calls queued per
+engine. An overload by everybody would otherwise fall on the largest tenant alone."""
 UPDATE_INTERVAL_S = 0.4
 
 
@@ -34,7 +38,7 @@ class TenantShares:
         # One long call ends with all of its service at once, and is no flood.
         backlog_us = self._backlogs_us.get(tenant, 0.0) + min(service_us, self._get_burst_us() / 2)
         self._backlogs_us[tenant] = backlog_us
-        if backlog_us > self._get_burst_us() and tenant.admitted_count >= MIN_PROGRAM_COUNT:
+        if backlog_us > self._get_burst_us() and self._is_dominant(tenant):
             tenant.is_flooding = True
 
     def is_above_share(self, tenant: Tenant, is_young: bool) -> bool:
@@ -84,6 +88,12 @@ class TenantShares:
             tenant.is_flooding &= backlog_us > served_us or queued_us > burst_us / 2
             if backlog_us > served_us or tenant.is_flooding:
                 self._backlogs_us[tenant] = backlog_us - served_us
+
+    def _is_dominant(self, tenant: Tenant) -> bool:
+        return tenant.admitted_count >= MIN_PROGRAM_COUNT and (
+            self._tenants.compute_share(tenant) >= MIN_SHARE
+            or tenant.queued_young_count >= MIN_QUEUED_COUNT * self.total_speed
+        )
 
     def _get_burst_us(self) -> float:
         return 1e6 * BURST_S * self.total_speed

@@ -73,6 +73,8 @@ class Tenant(msgspec.Struct, gc=False, eq=False):
     usage_us: float = 0.0
     usage_count: float = 0.0
     """Its service and the number of its new programs, each decaying over `USAGE_S`."""
+    usage_share: float = 0.0
+    """Its share of all `usage_us` at the last measurement."""
     recent_us: float = 0.0
     """Its service, decaying over `SHARE_S`. A call counts as `call_us` until it ends."""
     call_us: float = INITIAL_CALL_US
@@ -145,7 +147,7 @@ class Tenants:
         """Whether the tenants' weights differ."""
         self._active_count = 0
         """The number of those tenants, and of others that have started one within `USAGE_S`."""
-        self._usage_count = 0.0
+        self._usage_count = self._unmeasured_count = 0.0
         self._heaviest: Tenant | None = None
         self._max_usage = 0.0
         self._program_service_us = 0.0
@@ -183,6 +185,7 @@ class Tenants:
             tenant.load.rejected_us = max(tenant.load.rejected_us - service_us, 0.0)
         tenant.usage_count += 1
         self._usage_count += 1
+        self._unmeasured_count += 1
         tenant.admitted_count += 1
         tenant.load.pending_us += service_us
         self.total.pending_us += service_us
@@ -192,6 +195,11 @@ class Tenants:
 
     def floods_others(self, tenant: Tenant) -> bool:
         return tenant.is_flooding and self._active_count > 1
+
+    def compute_share(self, tenant: Tenant) -> float:
+        """Return the larger of its shares of the new programs and of the usage."""
+        admitted_count = self.admitted_count + self._unmeasured_count
+        return max(tenant.admitted_count / (admitted_count or 1), tenant.usage_share)
 
     def has_majority(self, tenant: Tenant) -> bool:
         return tenant.usage_count > max(MAJORITY_SHARE * self._usage_count, MIN_MAJORITY_COUNT)
@@ -224,7 +232,7 @@ class Tenants:
         and `program_us` is the mean service of a program.
         """
         self._program_service_us = program_us
-        self.unmeasured_us = 0.0
+        self.unmeasured_us = self._unmeasured_count = 0.0
         share_decay, recent_decay, usage_decay, history_decay = (
             math.exp(-elapsed_s / duration_s)
             for duration_s in (SHARE_S, RECENT_S, USAGE_S, HISTORY_S)
@@ -265,10 +273,13 @@ class Tenants:
         min_count = math.exp(-USAGE_S / RECENT_S)
         self._active_count = sum(t.program_count + t.admitted_count > min_count for t in tenants)
         self.has_weights = len({tenant.settings.weight for tenant in tenants}) > 1
-        usage_us = sum(tenant.usage_us for tenant in tenants) * self.has_weights
+        usage_us = sum(tenant.usage_us for tenant in tenants)
         weighted_us = sum(tenant.usage_us * tenant.settings.weight for tenant in tenants)
         for tenant in tenants:
-            ratio = tenant.settings.weight * usage_us / weighted_us if usage_us else 1.0
+            tenant.usage_share = tenant.usage_us / (usage_us or 1)
+            ratio = 1.0
+            if usage_us and self.has_weights:
+                ratio = tenant.settings.weight * usage_us / weighted_us
             tenant.relative_weight = min(max(ratio, 1 / MAX_WEIGHT_RATIO), MAX_WEIGHT_RATIO)
 
     def _estimate_program_us(self, tenant: Tenant) -> float:
