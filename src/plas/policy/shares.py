@@ -31,6 +31,7 @@ class TenantShares:
         self._backlogs_us: dict[Tenant, float] = {}
         self._claims: dict[float, Tenant] = {}
         """By weight, the least served tenant with a queued call."""
+        self._has_flood = False
         self._drained_at = -math.inf
 
     def add_young_service(self, tenant: Tenant, service_us: float) -> None:
@@ -66,6 +67,7 @@ class TenantShares:
         if now < self._drained_at + UPDATE_INTERVAL_S:
             return
         self._drain_backlogs(now)
+        self._has_flood = any(tenant.is_flooding for tenant in self._backlogs_us)
         self._claims = {}
         if self._tenants.has_weights:
             waiting = (tenant for tenant in self._tenants.by_name.values() if tenant.queued_count)
@@ -90,8 +92,10 @@ class TenantShares:
                 self._backlogs_us[tenant] = backlog_us - served_us
 
     def _is_dominant(self, tenant: Tenant) -> bool:
+        """During a flood, all tenants beyond their part rank alike."""
         return tenant.admitted_count >= MIN_PROGRAM_COUNT and (
-            self._tenants.compute_share(tenant) >= MIN_SHARE
+            self._has_flood
+            or self._tenants.compute_share(tenant) >= MIN_SHARE
             or tenant.queued_young_count >= MIN_QUEUED_COUNT * self.total_speed
         )
 

@@ -147,7 +147,9 @@ class Tenants:
         """Whether the tenants' weights differ."""
         self._active_count = 0
         """The number of those tenants, and of others that have started one within `USAGE_S`."""
-        self._usage_count = self._unmeasured_count = 0.0
+        self._usage_count = 0.0
+        self._recent_count = 0.0
+        """The new programs of all tenants, forgotten ones included, decaying over `RECENT_S`."""
         self._heaviest: Tenant | None = None
         self._max_usage = 0.0
         self._program_service_us = 0.0
@@ -178,6 +180,7 @@ class Tenants:
             tenant = self.ensure_tenant(name)
             tenant.load, tenant.admitted_count = state.load, state.admitted_count
             tenant.usage_us, tenant.usage_count = state.usage_us, state.usage_count
+            self._recent_count += state.admitted_count
 
     def record_admission(self, tenant: Tenant, is_retry: bool) -> None:
         service_us = self._estimate_program_us(tenant)
@@ -185,7 +188,7 @@ class Tenants:
             tenant.load.rejected_us = max(tenant.load.rejected_us - service_us, 0.0)
         tenant.usage_count += 1
         self._usage_count += 1
-        self._unmeasured_count += 1
+        self._recent_count += 1
         tenant.admitted_count += 1
         tenant.load.pending_us += service_us
         self.total.pending_us += service_us
@@ -198,8 +201,7 @@ class Tenants:
 
     def compute_share(self, tenant: Tenant) -> float:
         """Return the larger of its shares of the new programs and of the usage."""
-        admitted_count = self.admitted_count + self._unmeasured_count
-        return max(tenant.admitted_count / (admitted_count or 1), tenant.usage_share)
+        return max(tenant.admitted_count / (self._recent_count or 1), tenant.usage_share)
 
     def has_majority(self, tenant: Tenant) -> bool:
         return tenant.usage_count > max(MAJORITY_SHARE * self._usage_count, MIN_MAJORITY_COUNT)
@@ -232,11 +234,12 @@ class Tenants:
         and `program_us` is the mean service of a program.
         """
         self._program_service_us = program_us
-        self.unmeasured_us = self._unmeasured_count = 0.0
+        self.unmeasured_us = 0.0
         share_decay, recent_decay, usage_decay, history_decay = (
             math.exp(-elapsed_s / duration_s)
             for duration_s in (SHARE_S, RECENT_S, USAGE_S, HISTORY_S)
         )
+        self._recent_count *= recent_decay
         tenants = self.by_name.values()
         token_us = overflow_us and overflow_us / (sum(t.bound_tokens for t in tenants) or 1)
         self.total = TenantLoad()
