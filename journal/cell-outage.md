@@ -39,7 +39,7 @@ Completed calls are those during the outage. No run had a wrong answer or a spli
 |---|---|---|
 | 120, 130 | A gateway that had restarted, or had been cut off with the cell, had missed the announcement | After a miss, a request waits 3 to 6 s for a lost fallback shard |
 | 190 | A probe without an alias made a resize mark its program ID as absent, and the next probe's alias was not looked up | The two probes have different program IDs |
-| 121, 175 | Programs that were never diverted were split during a resize | None. The check omits calls with IDs, as in 121. Seed 175 still fails; a takeover between an export and its import loses reply aliases without any diversion too |
+| 121, 175 | A takeover between an export and its import lost the aliases of programs that were never diverted | The source logs them with the retry keys of its exported programs |
 
 ## Options
 

@@ -15,4 +15,4 @@ memory, so the call still ran again after a takeover of the source. The log now 
 **Cost.** Until the purge, each equal request reads one more page.
 
 **Test.** The `export` cases of `test_retry_joins_its_call` in `tests/fault_simulation/test_retried_calls.py`, and
-`tests/scheduler/test_exported_retries.py`.
+`tests/scheduler/test_exported_programs.py`.

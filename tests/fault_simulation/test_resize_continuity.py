@@ -68,14 +68,18 @@ def test_conversation_without_ids_stays_one_program(start_fleet, monkeypatch, st
         assert continue_conversations(fleet, conversations) == program_ids
 
 
-@pytest.mark.xfail(strict=True, reason="the next owner does not know that the export was live")
-def test_exported_conversation_stays_one_program_after_a_takeover(start_fleet, monkeypatch):
+@pytest.mark.parametrize("ends_resize", [False, True])
+def test_exported_conversation_stays_one_program_after_a_takeover(
+    start_fleet, monkeypatch, ends_resize
+):
     fleet = start_fleet()
     conversations = [[{"role": "user", "content": f"topic {key}"}] for key in PROGRAM_IDS]
     program_ids = continue_conversations(fleet, conversations)
     interrupt_resize_at_its_sweep(fleet, monkeypatch, ImportProgram)
     fleet.stop(0, ["scheduler"])
     fleet.start(0)
+    if ends_resize:
+        fleet.resize(2)
     assert continue_conversations(fleet, conversations) == program_ids
 
 

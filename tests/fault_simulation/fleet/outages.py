@@ -42,8 +42,8 @@ class OutageAgent(Agent):
     def check_program(self):
         """Return whether the agent's program was diverted."""
         calls = [call for call in self.history.calls if call.program_id]
-        if not (self.is_stock and self._generated_share and calls):
-            return False  # A resize can start a successor for a call with an ID.
+        if not (self.is_stock and calls):
+            return False
         for previous, call in pairwise(calls):
             assert call.program_id == previous.program_id, (
                 f"P3: {self.history.kind} {self.history.name} has left program "

@@ -5,11 +5,13 @@ next owner restores the aliases of live programs from the log. A missing one onl
 """
 
 from collections import OrderedDict
+from itertools import islice
 
 import msgspec
 
 from plas.protocol.routing import SESSION_SEPARATOR, get_session_hash
 from plas.protocol.segments import SEGMENT_BYTES
+from plas.scheduler.core.history import iterate_newest_first
 from plas.scheduler.core.state import Program
 from plas.scheduler.log.records import CallSummary
 
@@ -25,6 +27,18 @@ class AliasTarget(msgspec.Struct, gc=False):
     """By model, the engine that probably caches the context, which a successor inherits."""
     expects_calls: bool
     continuation_count: int = 0
+
+
+def list_aliases(program: Program) -> list[bytes]:
+    """Return the aliases that the next owner of the inferred `program` registers."""
+    if program.session_alias:
+        return [program.session_alias]
+    summaries = islice(iterate_newest_first(program), RESTORED_REPLY_COUNT)
+    return [_build_reply_alias(item) for item in summaries if item.status == "completed"]
+
+
+def _build_reply_alias(summary: CallSummary) -> bytes:
+    return summary.segments[-SEGMENT_BYTES:] + summary.output_segment
 
 
 class Aliases:
@@ -65,7 +79,7 @@ class Aliases:
             return
         for summary in summaries[-RESTORED_REPLY_COUNT:]:
             if summary.status == "completed" and (summary.digest or program.is_inferred):
-                alias = summary.segments[-SEGMENT_BYTES:] + summary.output_segment
+                alias = _build_reply_alias(summary)
                 self._register(program, alias)
                 if program.open_calls or summary is not summaries[-1]:
                     self.consume(program.tenant, alias)

@@ -285,7 +285,7 @@ class Shard:
             self._abandoned,
             self._late_changes,
             self.log_purge,
-            self._log.exported_retries,
+            self._log.exported_programs,
             self.statistics,
         )
         take_over_program = self._takeover.take_over_program

@@ -358,8 +358,8 @@ class CommitRecord(Record, Generic[State]):
     """The owner's model time. The times of all live programs are on that clock."""
     policy_state: bytes = b""
     """Before store schema 15, that of the only policy."""
-    exported_retries: dict[str, list[bytes]] = {}
-    """The changes of `ExportedRetries`, and all of it in the first commit of a compaction."""
+    exported_programs: dict[str, list[bytes]] = {}
+    """The changes of `ExportedPrograms`, and all of it in the first commit of a compaction."""
     uptime_s: float | None = None
     """That of `RetentionClock`. It is None before store schema 15."""
     policy_states: dict[str, bytes] = {}

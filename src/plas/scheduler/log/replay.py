@@ -45,7 +45,7 @@ class Replay:
         self.has_commits = False
         self.policy_states: dict[str, bytes] = {}
         """By model. The empty name stands for the first one."""
-        self.exported_retries: dict[str, list[bytes]] = {}
+        self.exported_programs: dict[str, list[bytes]] = {}
         self.transferred_keys: TransferredKeysRecord | None = None
         self.usage: dict[UsageKey, UsageRecord] = {}
         programs: dict[str, _LoggedProgram] = {}
@@ -57,7 +57,7 @@ class Replay:
             if record.policy_state:
                 self.policy_states = {"": record.policy_state}
             self.policy_states = record.policy_states or self.policy_states
-            self.exported_retries |= record.exported_retries
+            self.exported_programs |= record.exported_programs
             if (keys := record.transferred_keys) is not None:
                 if self.transferred_keys and self.transferred_keys.resize_id == keys.resize_id:
                     self.transferred_keys.untracked_version = keys.untracked_version

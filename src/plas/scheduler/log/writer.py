@@ -16,7 +16,7 @@ from plas.scheduler.core.commits import RESULT_INDEX_BITS, Transaction, encode_r
 from plas.scheduler.core.history import iterate_newest_first
 from plas.scheduler.core.state import OpenCall, Program
 from plas.scheduler.log.compaction import Compaction, CompactionKey, LogLimits
-from plas.scheduler.log.exported_retries import ExportedRetries
+from plas.scheduler.log.exported_programs import ExportedPrograms
 from plas.scheduler.log.records import (
     PACKED_LOCATION,
     CallRecord,
@@ -73,7 +73,7 @@ class LogWriter:
             now,
         )
         self._compaction.purge_number = replay.shard.purge_number if replay.shard else 0
-        self.exported_retries = ExportedRetries(replay.exported_retries)
+        self.exported_programs = ExportedPrograms(replay.exported_programs)
         self._retention_clock = retention_clock
         self._logged_uptime_s = retention_clock.uptime_s
         self.transferred_keys: TransferredKeys | None = None
@@ -166,7 +166,7 @@ class LogWriter:
             transaction.moved_rows.archived_prompts if transaction.moved_rows else (),
             transaction.started_at,
             b"",
-            self.exported_retries.take_changes(has_started),
+            self.exported_programs.take_changes(has_started),
             batch.uptime_s,
             policy_states,
             self.transferred_keys and self.transferred_keys.take_changes(has_started),

@@ -16,7 +16,7 @@ from plas.protocol.moves import (
 from plas.protocol.routing import build_program_key, split_program_key
 from plas.protocol.slots import ShardAddress
 from plas.scheduler.core.abandoned import AbandonedCalls
-from plas.scheduler.core.aliases import Aliases
+from plas.scheduler.core.aliases import Aliases, list_aliases
 from plas.scheduler.core.call_index import CallIndex, decode_entries
 from plas.scheduler.core.commits import CommitQueue, TombstoneRange
 from plas.scheduler.core.history import decode_summary
@@ -26,7 +26,7 @@ from plas.scheduler.core.lost_data import LOST_ROW, is_program_lost
 from plas.scheduler.core.programs import Programs, decode_snapshot
 from plas.scheduler.core.reads import PendingRead
 from plas.scheduler.core.statistics import Statistics
-from plas.scheduler.log.exported_retries import ExportedRetries
+from plas.scheduler.log.exported_programs import ExportedPrograms
 from plas.scheduler.log.purge import LogPurge
 from plas.scheduler.log.records import CallRecord, CallSummary, ImportPosition
 from plas.scheduler.resize.slot_guard import SlotGuard
@@ -80,7 +80,7 @@ class Exporter:
         abandoned: AbandonedCalls,
         late_changes: LateChanges,
         log_purge: LogPurge,
-        exported_retries: ExportedRetries,
+        exported_programs: ExportedPrograms,
         statistics: Statistics,
     ) -> None:
         self.import_positions: dict[ShardAddress, ImportPosition] = {}
@@ -94,9 +94,7 @@ class Exporter:
         self._abandoned = abandoned
         self._late_changes = late_changes
         self._log_purge = log_purge
-        self._continuable_keys: set[str] = set()
-        """The inferred programs that were live until their export, and have not been purged."""
-        self._exported_retries = exported_retries
+        self._exported_programs = exported_programs
         self._statistics = statistics
 
     def list_programs(self, peer: int, request: ListPrograms, now: float) -> None:
@@ -140,7 +138,7 @@ class Exporter:
             if key := key or self._find_retried_program(move):
                 outcome = MoveOutcome(request.request_id, "other_program", key=key)
                 self._commits.add_reply(peer, outcome)
-            elif key := self._exported_retries.find_program(move.key, move.retry_key):
+            elif key := self._exported_programs.find_program(move.key, move.retry_key):
                 # Only the target knows whether that call is still unclaimed.
                 self._commits.add_reply(peer, MoveOutcome(request.request_id, "retried", key=key))
             else:
@@ -163,8 +161,9 @@ class Exporter:
     def _find_aliased_program(self, move: Move) -> str:
         """Return the key that `move.alias` names, if it has the root and so the slot of the key."""
         target = self._aliases.find(split_program_key(move.key)[0], move.alias)
-        has_same_root = target and get_root(target.program_key) == get_root(move.key)
-        return target.program_key if target and has_same_root else ""
+        if target and get_root(target.program_key) == get_root(move.key):
+            return target.program_key
+        return self._exported_programs.find_program(move.key, move.alias)
 
     def _hand_over_program(self, peer: int, request: ExportProgram, now: float) -> None:
         """Make the program dormant, and send a page of what that commit has stored."""
@@ -174,8 +173,7 @@ class Exporter:
             self._commits.add_reply(peer, outcome)
             return
         if (program := self._programs.by_key.get(key)) is not None:
-            if program.is_live and program.is_inferred and not program.is_finished:
-                self._continuable_keys.add(key)
+            is_continuable = program.is_live and program.is_inferred and not program.is_finished
             if program.attempts:
                 for attempt in program.attempts.values():
                     attempt.blocks_export = True
@@ -186,8 +184,10 @@ class Exporter:
             if not self._lifecycle.hand_over_program(program, self._guard.build_redirect, now):
                 self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
                 return
-            if retry_keys := [record.retry_key for record in program.abandonments.values()]:
-                self._exported_retries.set_retry_keys(key, retry_keys)
+            lookup_keys = [record.retry_key for record in program.abandonments.values()]
+            lookup_keys += list_aliases(program) if is_continuable else ()
+            if lookup_keys:
+                self._exported_programs.set_lookup_keys(key, lookup_keys)
         if call_keys := request.move.call_keys:
             self._guard.transferred_keys.add(request.move.resize_id, call_keys[0])
         self._read_row(peer, request, partial(self._read_page, peer, request))
@@ -215,8 +215,7 @@ class Exporter:
     def drop_program(self, key: str, row: ReadResult) -> None:
         """Delete the stored program that `row` has, with no tombstone."""
         self._programs.dormant.discard(key)
-        self._continuable_keys.discard(key)
-        self._exported_retries.set_retry_keys(key, [])
+        self._exported_programs.set_lookup_keys(key, [])
         self._log_purge.record_deletion(split_program_key(key)[0])
         rows = self._commits.get_moved_rows()
         for stored in row.programs:
@@ -269,7 +268,7 @@ class Exporter:
             return
         snapshot = decode_snapshot(stored.state)
         record, summaries = snapshot.record, snapshot.summaries
-        page.is_continuable = key in self._continuable_keys
+        page.is_continuable = key in self._exported_programs
         references: list[PromptReference] = []
         result_sizes: list[tuple[int, int]] = []
         prompt_bytes = result_bytes = 0
