@@ -9,7 +9,7 @@ from plas.policy.store_model import find_shared_tiers
 from plas.protocol.engines import EngineStatus, Finished
 from plas.protocol.segments import pack_segment
 from plas.protocol.tiers import AGE_BIN_COUNT, LoadProfile, StoredContext, TierEstimate
-from tests.policy.policy_harness import LONG_PROGRAM_US, THRESHOLD_S, PlasFleet
+from tests.policy.policy_harness import LONG_PROGRAM_US, THRESHOLD_S, TYPICAL_PROGRAM_US, PlasFleet
 
 LOADS = LoadProfile((1.0,) * AGE_BIN_COUNT, (3e-6,) * AGE_BIN_COUNT)
 SHARED = TierEstimate(True, True, 16, LOADS, LOADS)
@@ -235,3 +235,17 @@ def test_call_that_moves_prefers_an_engine_of_the_same_host():
     fleet.add_engine(1).incarnation += 1
     fleet.add_engine(2)
     assert fleet.get_engine_index(fleet.submit_follow_up(parent)) == 2
+
+
+@pytest.mark.parametrize(("delay_s", "is_within_scale"), [(0.0, True), (1000.0, False)])
+def test_scale_covers_long_programs_only_while_calls_are_on_time(delay_s, is_within_scale):
+    fleet = StoreFleet(1)
+    for index in range(100):
+        service_us = 20 * TYPICAL_PROGRAM_US if index % 10 == 0 else TYPICAL_PROGRAM_US
+        fleet.serve_program(f"earlier-{index}", "t", service_us)
+    for index in range(100):
+        fleet.add_program(f"p{index}", age_s=delay_s + 10, delay_s=delay_s)
+        fleet.start_program(f"p{index}", 100)
+    fleet.run_pass(20)
+    call = fleet.submit_call("probe", 100, service_us=10 * TYPICAL_PROGRAM_US)
+    assert (fleet.priorities[call].slowdown_target < 3) == is_within_scale

@@ -10,7 +10,7 @@ from plas.policy.demand import DemandAverages, DemandEstimator
 from plas.policy.parameters import PlasParameters
 from plas.policy.priority import HISTORY_S, SavedScale, ServiceScale, update_relaxation
 from plas.policy.shares import TenantShares
-from plas.policy.tenants import SavedTenant, Tenants
+from plas.policy.tenants import RECENT_S, SavedTenant, Tenants
 from plas.policy.views import OpenCall
 from plas.protocol.priority import PriorityClass
 
@@ -18,13 +18,17 @@ MEASURE_INTERVAL_S = 4.0
 SCALE_INTERVAL_S = 10.0
 DEFERRABLE_AGE_S = 60.0
 """A program that would have run this long alone has the slack to wait in the queue."""
-MAX_FOREGROUND_SHARE = 0.9
-"""A store raises the service scale no further, so that some work can always be deferred."""
+MAX_FOREGROUND_SHARE = 0.96
+"""With a store, the service scale covers this share of all service while calls are on time."""
+LATENESS_RANGE = (0.03, 0.09)
+"""It falls to `foreground_share` as the share of late calls within the scale crosses this range."""
+MIN_CALL_COUNT = 100
+"""Fewer recent calls count as this many, so that single late ones change nothing."""
 
 
-def _is_deferrable(call: OpenCall) -> bool:
-    program = call.program
-    return call.runnable_at - program.admitted_at - program.delay_s > DEFERRABLE_AGE_S
+def _compute_alone_s(call: OpenCall) -> float:
+    """Return how long the program would have run alone before `call`."""
+    return call.runnable_at - call.program.admitted_at - call.program.delay_s
 
 
 class SavedState(msgspec.Struct):
@@ -39,8 +43,7 @@ class SavedState(msgspec.Struct):
     peak_foreground_rate: float = 0.0
     demand: DemandAverages = msgspec.field(default_factory=DemandAverages)
     minority_scale: SavedScale | None = None
-    young_us: float = 0.0
-    deferrable_us: float = 0.0
+    lateness: float = 0.0
 
 
 class LoadMonitor:
@@ -57,8 +60,10 @@ class LoadMonitor:
         self.next_measure_at = self._next_scale_at = -math.inf
         self._measured_at: float | None = None
         self._relaxation = 0.0
-        self._young_us = self._deferrable_us = 0.0
-        """The recent service within the scale, and the part of it beyond `DEFERRABLE_AGE_S`."""
+        self._call_count = self._late_count = 0.0
+        """The recent calls within the scale, and those whose program was beyond its target."""
+        self._lateness = 0.0
+        """How far, from 0 to 1, their ratio has lowered the scale. It falls over `HISTORY_S`."""
         self.set_parameters(parameters, has_store=False)
 
     def set_parameters(self, parameters: PlasParameters, has_store: bool) -> None:
@@ -73,8 +78,8 @@ class LoadMonitor:
 
     def is_young(self, call: OpenCall) -> bool:
         """Return whether `call` is within the service scale, and cannot be deferred."""
-        is_within_scale = self._is_within_scale(get_program_state(call.member))
-        return is_within_scale and not (self._has_store and _is_deferrable(call))
+        is_deferrable = self._has_store and _compute_alone_s(call) > DEFERRABLE_AGE_S
+        return not is_deferrable and self._is_within_scale(get_program_state(call.member))
 
     def _is_within_scale(self, state: ProgramState) -> bool:
         """A batch program has no service scale, and is young until its first service."""
@@ -97,8 +102,9 @@ class LoadMonitor:
             if self.is_young(call):
                 self.shares.add_young_service(tenant, new_us - tenant.call_us)
             if self._is_within_scale(state):
-                self._young_us += new_us
-                self._deferrable_us += new_us * _is_deferrable(call)
+                allowed_s = (self.slowdown_target - 1) * _compute_alone_s(call)
+                self._call_count += 1
+                self._late_count += 0 < allowed_s < call.program.delay_s
         tenant.add_service(new_us, priority_class)
         state.counted_service_us, state.counted_total_us = service_us, total_us
 
@@ -121,16 +127,22 @@ class LoadMonitor:
             return 1.0
         self._next_scale_at = now + SCALE_INTERVAL_S
         decay = math.exp(-SCALE_INTERVAL_S / HISTORY_S)
-        self._young_us *= decay
-        self._deferrable_us *= decay
-        share = self._parameters.foreground_share
-        if self._has_store and share < MAX_FOREGROUND_SHARE and self._young_us:
-            # A deferral costs only a load, so only the service without slack has to fit in a peak.
-            urgent_ratio = 1 - self._deferrable_us / self._young_us
-            share /= max(urgent_ratio, share / MAX_FOREGROUND_SHARE)
+        share = self._update_foreground_share(decay)
         self.scale.update(share, decay)
         self._minority_scale.update(share, decay)
         return decay
+
+    def _update_foreground_share(self, decay: float) -> float:
+        """A store makes deferral cheap, so the scale covers all that engines can hold on target."""
+        low, high = LATENESS_RANGE
+        late_share = self._late_count / max(self._call_count, MIN_CALL_COUNT)
+        self._lateness = min(max(decay * self._lateness, (late_share - low) / (high - low)), 1.0)
+        recent_decay = math.exp(-SCALE_INTERVAL_S / RECENT_S)
+        self._call_count *= recent_decay
+        self._late_count *= recent_decay
+        share = self._parameters.foreground_share
+        spare_share = max(MAX_FOREGROUND_SHARE - share, 0.0) * self._has_store
+        return share + (1 - self._lateness) * spare_share
 
     def save_state(self) -> bytes:
         state = SavedState(
@@ -140,8 +152,7 @@ class LoadMonitor:
             peak_foreground_rate=self.admission.peak_foreground_rate,
             demand=self.demand.averages,
             minority_scale=self._minority_scale.save_state(),
-            young_us=self._young_us,
-            deferrable_us=self._deferrable_us,
+            lateness=self._lateness,
         )
         return msgspec.msgpack.encode(state)
 
@@ -155,7 +166,7 @@ class LoadMonitor:
         self._relaxation = saved.relaxation
         self.admission.peak_foreground_rate = saved.peak_foreground_rate
         self.demand.averages = saved.demand
-        self._young_us, self._deferrable_us = saved.young_us, saved.deferrable_us
+        self._lateness = saved.lateness
         self.set_parameters(self._parameters, self._has_store)
         # A measurement before all engines have attached would mistake the load for an overload.
         self._measured_at, self.next_measure_at = now, now + MEASURE_INTERVAL_S
