@@ -140,6 +140,25 @@ def test_diverted_program_is_found_after_the_outage_restarts_and_a_resize(fleet,
     assert send_request(fleet, Request("GET", f"/v1/programs/{program_id}")).body["call_count"] == 6
 
 
+@pytest.mark.parametrize("kind", ["reply", "session"])
+def test_diverted_program_is_found_after_the_removal_of_its_cell(fleet, kind):
+    fleet.gateway_cell = 1
+    fleet.stop(0, CONTROL_ROLES)
+    fleet.simulation.run_for(8)
+    conversations = [create_conversation(kind, 0, index) for index in range(6)]
+    for conversation in conversations:
+        conversation.run_call(fleet)
+    fleet.start(0)
+    fleet.gateway_cell = 0
+    fleet.resize(1, 2)
+    fleet.stop()
+    fleet.start()
+    fleet.simulation.run_for(8)
+    for conversation in conversations:
+        conversation.run_call(fleet)
+        assert len(set(conversation.program_ids)) == 1
+
+
 @pytest.mark.parametrize("fault", ["pause", "store"])
 def test_new_conversations_and_the_engines_of_a_silent_cell_move_within_15_s(fleet, fault):
     if fault == "store":

@@ -87,6 +87,8 @@ class ProgramPage(Message):
     """At most the time since a change has missed the program in the source. See `LateChanges`."""
     rejections: ProgramRejections | None = None
     """Those of an absent program."""
+    diversion_s: float = 0.0
+    """The source's `Announcement.diversion_s`. Any of its programs can be a diverted one."""
 
 
 class ProgramKeys(Message):

@@ -19,6 +19,10 @@ class Diversions:
         return max(0.0, self.until_uptime_s - self._clock.uptime_s)
 
     def record_call(self) -> None:
-        if self.get_remaining_s() < DIVERSION_TIMEOUT_S:
-            self.until_uptime_s = self._clock.uptime_s + DIVERSION_TIMEOUT_S + EXTENSION_S
+        self.extend_timeout(DIVERSION_TIMEOUT_S)
+
+    def extend_timeout(self, duration_s: float) -> None:
+        duration_s = min(duration_s, DIVERSION_TIMEOUT_S)
+        if self.get_remaining_s() < duration_s:
+            self.until_uptime_s = self._clock.uptime_s + duration_s + EXTENSION_S
             self.needs_announcement = True

@@ -287,10 +287,17 @@ class Shard:
             self.log_purge,
             self._log.exported_programs,
             self.statistics,
+            self.diversions,
         )
         take_over_program = self._takeover.take_over_program
         self._importer = Importer(
-            guard, self._commits, self.programs, self.pools, self.statistics, take_over_program
+            guard,
+            self._commits,
+            self.programs,
+            self.pools,
+            self.statistics,
+            self.diversions,
+            take_over_program,
         )
 
     def _take_over_programs(self, replay: Replay, now: float) -> None:

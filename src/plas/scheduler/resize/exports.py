@@ -19,6 +19,7 @@ from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.aliases import Aliases, list_aliases
 from plas.scheduler.core.call_index import CallIndex, decode_entries
 from plas.scheduler.core.commits import CommitQueue, TombstoneRange
+from plas.scheduler.core.diversions import Diversions
 from plas.scheduler.core.history import decode_summary
 from plas.scheduler.core.late_changes import LateChanges
 from plas.scheduler.core.lifecycle import Lifecycle
@@ -82,6 +83,7 @@ class Exporter:
         log_purge: LogPurge,
         exported_programs: ExportedPrograms,
         statistics: Statistics,
+        diversions: Diversions,
     ) -> None:
         self.import_positions: dict[ShardAddress, ImportPosition] = {}
         """By target. The log keeps them for backups."""
@@ -96,6 +98,7 @@ class Exporter:
         self._log_purge = log_purge
         self._exported_programs = exported_programs
         self._statistics = statistics
+        self._diversions = diversions
 
     def list_programs(self, peer: int, request: ListPrograms, now: float) -> None:
         prefix = "" if request.tenant is None else build_program_key(request.tenant, "")
@@ -248,6 +251,7 @@ class Exporter:
         key = request.move.key
         page = ProgramPage(request.request_id, request.offset, "absent", exported_at=now)
         page.miss_age_s = now - self._late_changes.get_miss_time(key)
+        page.diversion_s = self._diversions.get_remaining_s()
 
         def send_call_keys(call_keys: ReadResult, _now: float) -> None:
             page.call_keys = call_keys.values

@@ -8,6 +8,7 @@ import msgspec
 from plas.protocol.moves import ImportProgram, MoveOutcome, ProgramPage
 from plas.protocol.routing import split_program_key
 from plas.scheduler.core.commits import CommitQueue, encode_record
+from plas.scheduler.core.diversions import Diversions
 from plas.scheduler.core.history import decode_call, decode_summary
 from plas.scheduler.core.lost_data import LOST_PROMPT_LOCATION, LOST_RESULT_ID, LOST_ROW
 from plas.scheduler.core.programs import Programs, decode_snapshot
@@ -33,6 +34,7 @@ class Importer:
         programs: Programs,
         pools: ModelPools,
         statistics: Statistics,
+        diversions: Diversions,
         take_over_program: Callable[[str, ProgramSnapshot, float | None, float], object],
     ) -> None:
         self._guard = guard
@@ -40,6 +42,7 @@ class Importer:
         self._programs = programs
         self._pools = pools
         self._statistics = statistics
+        self._diversions = diversions
         self._take_over_program = take_over_program
         self._loading_keys: set[str] = set()
         self._backlog_bytes = 0
@@ -63,6 +66,7 @@ class Importer:
             self._backlog_bytes -= page_bytes
             reply_not_ready(self._commits, peer, request.request_id, now)
 
+        self._diversions.extend_timeout(page.diversion_s)
         if request.page.call_keys:  # Release 0.2.0 can have moved the program without them.
             self._commits.add_call_keys(key, request.page.call_keys)
         if request.move.call_keys:
