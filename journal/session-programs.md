@@ -57,3 +57,13 @@ Wrong guess: that every tombstone is empty. Those of 0.4.0 hold hashes of call I
 The state now has the separator too, and so a length that no list of those hashes has.
 
 A rejected program keeps its record, so its retry goes to the first session's shard whatever its header.
+
+## After a restore
+
+A hit needs no confirmation only while no record is lost. Cells are backed up at different times, so any restore can lose one. A request without
+the header then started a second program of that ID, while follow-ups with the header continued the first, and new calls had two results.
+The slot map now notes such a recovery, after which no request guesses, and any call with the header writes a missing record again.
+
+That makes the program single again, but a retry without the header can still run a call whose result the other cell has. A recovery cannot
+rebuild the records, because live programs are only in the logs of stores that keep serving. The recovered shards would have to ask all others
+for their stored IDs before they treat an ID as new.

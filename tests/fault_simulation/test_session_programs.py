@@ -143,6 +143,51 @@ def test_follow_up_with_its_session_needs_only_the_cell_of_the_session(start_fle
     assert read_program(fleet, SESSION).body["call_count"] == 2
 
 
+def lose_forwarding_record(fleet, api):
+    """Return the response to a first call whose record a restore has lost."""
+    backup_path = fleet.back_up(0)
+    response = run_call(fleet, api, "c0", SESSION)
+    fleet.stop(0, ["store", "scheduler"])
+    fleet.restore(0, backup_path)
+    fleet.start(0, ["store"])
+    fleet.recover()
+    fleet.simulation.run_for(5)
+    return response
+
+
+@pytest.mark.parametrize("first_session", [SESSION, None])
+def test_new_call_has_one_result_after_the_loss_of_the_record(start_fleet, first_session):
+    fleet = start_fleet(2)
+    lose_forwarding_record(fleet, "native")
+    fleet.resize(2, 2)
+    if first_session is None:
+        run_call(fleet, "native", "c0")
+    responses = [
+        run_call(fleet, "native", "c1", session, parent="c0") for session in (SESSION, None)
+    ]
+    assert responses[0].body == responses[1].body
+    read_ledger(fleet)
+    assert len(checks.read_ledgers(fleet.ledger_directory)["t", "c1"][PROGRAM_ID]) == 1
+    deletion = Request("DELETE", PROGRAM_PATH, {"x-session-id": SESSION})
+    assert send_request(fleet, deletion).status == 200
+    assert [read_program(fleet, session).status for session in (SESSION, None)] == [410, 410]
+
+
+def test_session_finds_its_program_after_the_loss_of_the_record(start_fleet):
+    fleet = start_fleet(2)
+    expected_body = lose_forwarding_record(fleet, "native").body
+    assert read_program(fleet, SESSION, f"{PROGRAM_PATH}/calls/c0").body == expected_body
+    for session in (SESSION, None):
+        assert run_call(fleet, "native", "c0", session).body == expected_body
+
+
+@pytest.mark.xfail(strict=True, reason="a recovery does not rebuild forwarding records")
+def test_retry_without_its_session_runs_once_after_the_loss_of_the_record(start_fleet):
+    fleet = start_fleet(2)
+    expected_body = lose_forwarding_record(fleet, "chat").body
+    assert run_call(fleet, "chat", "c0").body == expected_body
+
+
 def test_stored_response_is_continued_and_read_without_headers(start_fleet):
     fleet = start_fleet(2)
     response_id = run_call(fleet, "responses", "c0", SESSION).body["id"]

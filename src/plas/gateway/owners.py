@@ -91,9 +91,10 @@ class Owners:
 
         `session_hash` is that of the session which a request names beside an explicit program.
         """
-        operation.has_guessed_id = False
+        operation.fallback_id = ""
         if session_hash and isinstance(request, Request):
-            request, operation.has_guessed_id = apply_session(request, session_hash)
+            can_guess = not self.slot_map.has_diverged_cells
+            request, operation.fallback_id = apply_session(request, session_hash, can_guess)
             cell = self.locate(request)
         link, settings = self.cells.use_link(cell), self.settings
         usage, tenant_usage = link.usage, None
@@ -464,11 +465,11 @@ class Owners:
         elif operation.is_admitted and error.code in ("program_not_found", "call_not_found"):
             self.fail(operation, _build_restore_error())
         elif error.code == "forwarded" or (
-            error.code == "program_not_found" and operation.has_guessed_id
+            error.code == "program_not_found" and operation.fallback_id
         ):
             assert isinstance(operation.request, Request)
-            operation.request = forward_request(operation.request, error)
-            operation.has_guessed_id = False
+            program_id, operation.fallback_id = error.program_id or operation.fallback_id, ""
+            operation.request = forward_request(operation.request, program_id)
             self._reroute(operation)
         else:
             if SESSION_SEPARATOR in (program_id := getattr(operation.request, "program_id", "")):

@@ -24,7 +24,7 @@ class Operation(ABC):
     __slots__ = (
         "buffered_bytes",
         "connection",
-        "has_guessed_id",
+        "fallback_id",
         "is_admitted",
         "map_version",
         "model_usage",
@@ -49,8 +49,8 @@ class Operation(ABC):
     resubmit: Resubmitter | None
     is_admitted: bool
     """Whether `request` is the `GetCall` that has replaced an admitted `Submit`."""
-    has_guessed_id: bool
-    """Whether `request` has a stored ID that no forwarding record has confirmed."""
+    fallback_id: str
+    """The program ID to try if that of `request` is unknown, or ""."""
     retry_key: bytes
     """That of the admitted `Submit`, if `is_admitted`."""
     queue: "ShardQueue"

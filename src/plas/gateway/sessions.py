@@ -2,6 +2,7 @@
 
 Only the shard of the program's own slot decides where the program is stored. A request with a
 session can skip that shard, because a program in the session's slot has been forwarded there.
+Once a recovery can have lost that record, the ID can name another program, so no request skips it.
 """
 
 from msgspec.structs import replace
@@ -10,23 +11,24 @@ from plas.protocol.calls import Error, Request, Submit
 from plas.protocol.routing import SESSION_SEPARATOR, build_stored_id, get_public_id
 
 
-def apply_session(request: Request, session_hash: str) -> tuple[Request, bool]:
-    """Return the request to send, and whether its program ID is a guess that admits no program."""
+def apply_session(request: Request, session_hash: str, can_guess: bool) -> tuple[Request, str]:
+    """Return the request to send, and its `Operation.fallback_id`."""
     if SESSION_SEPARATOR in request.program_id:
-        return request, False
+        return request, ""
     stored_id = build_stored_id(request.program_id, session_hash)
     if type(request) is not Submit:
-        return replace(request, program_id=stored_id), True
+        if not can_guess:
+            return request, stored_id
+        return replace(request, program_id=stored_id), request.program_id
     if request.is_lookup:
-        return request, False
-    if request.parent or request.base_key or request.depends_on:
-        return replace(request, program_id=stored_id, requires_program=True), True
-    return replace(request, session_hash=session_hash), False
+        return request, ""
+    if can_guess and (request.parent or request.base_key or request.depends_on):
+        return replace(request, program_id=stored_id, requires_program=True), request.program_id
+    return replace(request, session_hash=session_hash), ""
 
 
-def forward_request(request: Request, error: Error) -> Request:
-    """Return the request that follows the error `forwarded`, or the miss of a guess."""
-    program_id = error.program_id or get_public_id(request.program_id)
+def forward_request(request: Request, program_id: str) -> Request:
+    """Return the request that follows the error `forwarded`, or a miss with a fallback ID."""
     if type(request) is Submit:
         return replace(request, program_id=program_id, requires_program=False, session_hash="")
     return replace(request, program_id=program_id)

@@ -100,6 +100,9 @@ class SlotMap(Message):
     """The highest `limits.body_bytes` so far. Gateways read the repeats of calls up to it."""
     recovery_scope: RecoveryScope | None = None
     """Of the recoveries since the last resize began, unless they gave up all unlisted cells."""
+    has_diverged_cells: bool = False
+    """Whether a recovery has ever accepted a loss in one of several cells. A program of a session
+    can then lack its forwarding record."""
 
     def get_source(self) -> Assignment:
         """Return the assignment before the open resize, or else the current one."""
