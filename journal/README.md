@@ -13,6 +13,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [fair-promotion](fair-promotion.md): the first proved bound, whose rules for engines remain.
 - [takeover-clocks](takeover-clocks.md): how a call's wait survives a takeover.
 - [tiered-cache](tiered-cache.md): placement with contexts in host memory.
+- [deadline-placement](deadline-placement.md): placement over a shared KV store, on stock servers.
 - [scheduling](scheduling.md): the first default policy (replaced).
 - [progress-bound](progress-bound.md): the bound when admitted programs grow (replaced).
 - [growth-forecast](growth-forecast.md): forecasts of that growth for admission (replaced).
