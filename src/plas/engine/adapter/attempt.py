@@ -33,6 +33,40 @@ def compute_call_service_us(prompt_tokens: int, cached_tokens: int, output_token
 class Attempt:
     """`context_tokens` is the most that a prompt and its output can have on the server."""
 
+    __slots__ = (
+        "_bound_us",
+        "_cached_tokens",
+        "_context_tokens",
+        "_decode_tokens",
+        "_first_token_s",
+        "_max_wait_s",
+        "_prefill_bound_us",
+        "_prefill_tokens",
+        "_prompt_tokens",
+        "_queue_s",
+        "_reported_tokens",
+        "_step_overhead_us",
+        "_unconfirmed_us",
+        "arrived_at",
+        "attained_service_us",
+        "cached_share",
+        "ceiling_us",
+        "conversation",
+        "dispatch",
+        "has_requested_limit",
+        "is_streamed",
+        "is_streaming",
+        "last_extent",
+        "max_tokens",
+        "output",
+        "progressed_at",
+        "queued_at",
+        "reported_at",
+        "scheduling",
+        "service_us",
+        "was_rejected",
+    )
+
     def __init__(
         self, dispatch: Dispatch, cost_model: CostModel, context_tokens: int, now: float
     ) -> None:

@@ -91,7 +91,7 @@ class Chunk(msgspec.Struct, gc=False):
                 choice.message = msgspec.structs.replace(message, content=content)
 
 
-class Completion(msgspec.Struct):
+class Completion(msgspec.Struct, gc=False):
     """What one request has returned so far."""
 
     model: str = ""

@@ -59,6 +59,30 @@ class UnterminatedBodyError(ConnectionError):
 
 
 class Connection:
+    __slots__ = (
+        "_connect_timer",
+        "_handle_body",
+        "_is_chunked",
+        "_is_complete",
+        "_is_established",
+        "_is_reading",
+        "_is_writing",
+        "_keeps_alive",
+        "_loop",
+        "_parser",
+        "_pieces",
+        "_request",
+        "_response",
+        "_retry_after",
+        "_socket",
+        "_tls",
+        "_unsent",
+        "is_closed",
+        "last_chunk",
+        "on_body",
+        "status",
+    )
+
     def __init__(self, family: int, address: Any, tls: TlsChannel | None) -> None:
         """Raises `OSError`."""
         self._loop = asyncio.get_running_loop()

@@ -186,10 +186,7 @@ class ServerEngine:
 
     def accept_runs(self, requests: list[OpenRequest], previews: list[Preview], now: float) -> None:
         """The `Output.open_run` of each of `requests` has had events, which yield `previews`."""
-        record_tokens = self.requests.record_tokens
-        for request in requests:
-            request.attempt.record_progress(now)
-            record_tokens(request, now)
+        self.requests.record_runs(requests, now)
         if previews:
             self.reports.append(Previews(previews))
 

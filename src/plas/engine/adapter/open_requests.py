@@ -30,7 +30,7 @@ MAX_LOAD_SHARE = 0.05
 """The duration of a request calibrates the cost model only if a load takes less of it."""
 
 
-class OpenRequest(msgspec.Struct, eq=False):
+class OpenRequest(msgspec.Struct, eq=False, gc=False):
     attempt: Attempt
     node: Node
     prompt_tokens: int
@@ -174,6 +174,17 @@ class OpenRequests:
             oldest = None if follows_prefill else next(iter(self.prefilling.values()), None)
             prefill_s = 0.0 if oldest is None else self.predict_prefill_s(oldest)
             request.mark = calibration.sample_decode(request.mark, output_tokens, now, prefill_s)
+
+    def record_runs(self, requests: list[OpenRequest], now: float) -> None:
+        """Record new tokens of each of `requests`. Between samples, only their times change."""
+        is_sample_due = True
+        for request in requests:
+            if is_sample_due or request.first_step is None:
+                self.record_tokens(request, now)
+                is_sample_due = now >= self.calibration.next_sample_at
+            else:
+                request.received_at = now
+            request.attempt.record_progress(now)
 
     def record_completion(self, request: OpenRequest, now: float) -> None:
         """Learn from the usage, and take the only sample of an opaque request: its duration."""
