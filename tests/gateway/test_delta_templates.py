@@ -7,6 +7,7 @@ import pytest
 
 from plas.protocol import calls
 from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
+from tests.http.background import wait_until
 
 MESSAGES = [{"role": "user", "content": "a"}]
 HEADERS = {"X-Program-Id": "program", "X-Call-Id": "call"}
@@ -76,3 +77,18 @@ def test_batched_previews_yield_the_same_events(scripted, path, body):
         events = read_stream(scripted, path, body, deltas, is_batched=False)
         assert len(events) > 20
         assert read_stream(scripted, path, body, deltas, is_batched=True) == events
+
+
+def test_previews_for_a_client_that_does_not_read_count_as_unsent_bytes(scripted):
+    path, text, preview_count = "/v1/chat/completions", "x" * 100_000, 300
+    request = scripted.send("POST", path, {"model": "m", "stream": True, **BODIES[path]}, HEADERS)
+    submit = scripted.owner.receive(calls.Submit)
+    scripted.owner.send(calls.Admitted(submit.request_id, "call", 1, created_unix_s=1))
+    scripted.owner.send(calls.TextDelta(submit.request_id, 0, text, TEXT_CHANNEL))
+    for index in range(1, preview_count):
+        items = [(submit.request_id, TEXT_CHANNEL, index * len(text), text)]
+        scripted.owner.send(calls.TextDeltas(0, items))
+    wait_until(lambda: scripted.gateway.owners.reply_count > preview_count)
+    assert scripted.gateway.server.unsent_bytes > preview_count * len(text) // 3
+    scripted.owner.send_call(submit, call_id="call", text=text * preview_count)
+    assert str(request.read_remaining_events()).count(text) == preview_count

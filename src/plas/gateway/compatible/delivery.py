@@ -176,7 +176,9 @@ class StreamedCompletion(Completion):
         template = self._template
         if template is None or offset != template.offset or channel != template.channel:
             self.handle_progress(calls.TextDelta(0, offset, text, channel))
-            self._template = self._renderer.open_template()
+            self._template = template = self._renderer.open_template()
+            if template is not None:
+                template.transport = self._exchange.get_chunk_transport()
             return
         template.offset += len(text)
         template.texts.append(text)
@@ -184,7 +186,11 @@ class StreamedCompletion(Completion):
         if template.numbered_start:
             event = template.numbered_start % template.event_number + event
             template.event_number += 1
-        self._exchange.write(event)
+        transport = template.transport
+        if transport is None or transport.is_closing() or transport.get_write_buffer_size():
+            self._exchange.write(event)  # This applies the limit on unsent bytes.
+        else:
+            transport.write(b"%x\r\n%b\r\n" % (len(event), event))
 
     def handle_progress(self, reply: Admitted | calls.TextDelta) -> None:
         self._close_template()

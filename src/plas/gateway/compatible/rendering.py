@@ -1,5 +1,6 @@
 """What the renderers of all compatible APIs share: turning previews into one consistent stream."""
 
+import asyncio
 import secrets
 from abc import ABC, abstractmethod
 from typing import Annotated
@@ -36,6 +37,8 @@ class DeltaTemplate(msgspec.Struct, gc=False):
     numbered_start: bytes = b""
     """If not empty, it precedes `parts`, and has a `%d` for `event_number`."""
     event_number: int = 0
+    transport: asyncio.WriteTransport | None = None
+    """The result of `Exchange.get_chunk_transport`."""
 
 
 class Renderer(ABC):

@@ -113,6 +113,10 @@ class HttpConnection(asyncio.Protocol):
     def has_tls(self) -> bool:
         return self._transport.get_extra_info("sslcontext") is not None
 
+    def get_plain_transport(self) -> asyncio.WriteTransport | None:
+        """Return None under TLS, where an empty write buffer does not rule out unsent output."""
+        return None if self.has_tls() else self._transport
+
     def write(self, data: bytes) -> None:
         if (transport := self._transport).is_closing():
             return

@@ -166,6 +166,13 @@ class Exchange(ABC):
     @abstractmethod
     def write(self, data: bytes) -> None: ...
 
+    def get_chunk_transport(self) -> asyncio.WriteTransport | None:
+        """Return the transport of a started stream, if an HTTP chunk on it can replace a `write`.
+
+        That holds only while the transport is open and its write buffer is empty.
+        """
+        return None
+
     @abstractmethod
     def end_stream(self, data: bytes = b"") -> None: ...
 

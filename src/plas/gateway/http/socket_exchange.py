@@ -71,12 +71,13 @@ class SocketExchange(Exchange):
         self._unsent_start = self._take_output(data)
 
     def write(self, data: bytes) -> None:
-        if (connection := self.connection) is None:
-            return
-        if data and self.is_chunked and not self._unsent_start:  # The fast path of a preview.
-            connection.write(b"%x\r\n%b\r\n" % (len(data), data))
-        else:
+        if (connection := self.connection) is not None:
             connection.write(self._take_output(data))
+
+    def get_chunk_transport(self) -> asyncio.WriteTransport | None:
+        if self.connection is None or not self.is_chunked or self._unsent_start:
+            return None
+        return self.connection.get_plain_transport()
 
     def end_stream(self, data: bytes = b"") -> None:
         if (connection := self.connection) is not None:
