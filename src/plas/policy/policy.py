@@ -96,9 +96,14 @@ class PlasPolicy:
     def update_engine(self, engine: EngineHandle, status: EngineStatus, now: float) -> None:
         load = self._pool.get_load(engine)
         if load.spec is not engine.spec:
-            self._pool.apply_spec(load)
-            load.apply_share(self._parameters.restore_watermark, now)
-            self._handle_engine_change(now)
+            # Most changes are of measured tiers, on which no cost of the other engines depends.
+            if msgspec.structs.replace(load.spec, tiers=engine.spec.tiers) == engine.spec:
+                load.spec = engine.spec
+                self._update_placement(now)
+            else:
+                self._pool.apply_spec(load)
+                load.apply_share(self._parameters.restore_watermark, now)
+                self._handle_engine_change(now)
         load.token_share = status.unshared_ratio / (load.spec.cache_tokens - status.output_tokens)
         load.blocked_s = status.blocked_s
         exclusion = status.excluded_tenants, status.excluded_count
@@ -318,6 +323,10 @@ class PlasPolicy:
         return PromotionCosts(specs, self._limits.context_tokens, self._settings.parameters)
 
     def _handle_engine_change(self, now: float) -> None:
+        self._update_placement(now)
+        self.apply_limits()
+
+    def _update_placement(self, now: float) -> None:
         loads, placement_type = self._pool.loads, Placement
         if all(load.spec.host_tier and not load.spec.is_server for load in loads):
             placement_type = TieredPlacement
@@ -326,7 +335,6 @@ class PlasPolicy:
         if loads and placement_type is not type(self._placement):
             self._configure(placement_type)
         self._placement.update_engines(now)
-        self.apply_limits()
         self._next_schedule_at = now
 
     def _apply_shares(self) -> None:
