@@ -30,7 +30,7 @@ MIN_RESTART_DELAY_S = 0.1
 MAX_RESTART_DELAY_S = 5.0
 STABLE_UPTIME_S = 10.0
 LOG_TAIL_BYTES = 2000
-HUGE_PAGE_ROLES = ("engine",)
+HUGE_PAGE_ROLES = ("engine", "gateway", "scheduler")
 RELOAD_SUBDIRECTORY = "reloads"
 
 logger = logging.getLogger(__name__)

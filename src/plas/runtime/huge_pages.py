@@ -7,7 +7,9 @@ from pathlib import Path
 HUGE_PAGE_MODE_PATH = Path("/sys/kernel/mm/transparent_hugepage/enabled")
 MIN_GLIBC_VERSION = (2, 35)
 # Python's own allocator never asks for huge pages, and glibc's does only with this tunable.
-_VARIABLES = {"PYTHONMALLOC": "malloc", "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
+# The other two make `malloc` nearly as fast for small objects, and retain at most 34 MB per thread.
+_TUNABLES = "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=1024:glibc.malloc.mxfast=0"
+_VARIABLES = {"PYTHONMALLOC": "malloc", "GLIBC_TUNABLES": _TUNABLES}
 
 
 def build_huge_page_environment() -> dict[str, str]:
