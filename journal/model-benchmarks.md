@@ -47,5 +47,12 @@ The large model's queue reaches the limit of admission. Prefill beyond the calls
 | Small, at a switch (unavoidable) | 7,500 | 108 |
 | Small, after a side call in the same model | 7,500 | 76 |
 
-Two causes are likely, and neither has been tested. A context counts as active only for `idle_grace_s`, even while its program
-runs a call in another model. And a call without a parent releases the program's other contexts in its own model.
+Two causes seemed likely. A context counts as active only for `idle_grace_s`, even while its program runs a call in another model.
+And a call without a parent releases the program's other contexts in its own model. Removing each did not help, in one run of three
+periods on 3 + 1 engines, in which the large model's load is 0.61:
+
+| Variant | Rejected | Mean completion, s | Prefill |
+|---|---|---|---|
+| Unchanged | 3.1% | 338 | 1.38x |
+| A context stays active for up to 60 s while its program is | 4.9% | 373 | 1.37x |
+| No context is released before its program ends | 5.0% | 344 | 1.36x |

@@ -1,0 +1,80 @@
+# The batch class, floods and weights
+
+**Problem.** Under pure least attained service, a flood of one-call programs always looks new. Beside 400 such workers, 8 sessions
+waited about a minute for a first token, even at weights of 1,000 to 1, because weights acted only through rejections. The flood also
+lowered the service scale, so that everybody else's short programs looked long.
+
+Tuning runs have 4 engines, three periods and one seed, so compare only within a table. The machine was shared, and the
+policy's placement changed meanwhile. [experiments/spare_capacity.py](experiments/spare_capacity.py) has the floods and the bound.
+
+## One mechanism
+
+Batch calls and the calls of a tenant above its share are two classes after the background. They share a queue, a placement and
+the engines' rules. Their load is kept out of the counts that other placement reads, so that needed no change.
+
+## Batch placement
+
+`rollouts` at 0.60 on built-in engines. Times are the batch's mean completion, in seconds. Without the class, 0.4.0 has a short p99 of 3.86.
+
+| Each row adds to the last | Short p99 | All | Evaluations | Rollouts | Batch prefill |
+|---|---|---|---|---|---|
+| 0.4.0 | 3.86 | 83 | 31 | 487 | 1.14x |
+| The background's watermarks; wait while any interactive call does; queue load 0.02 | 2.43 | 317 | 270 | 674 | 1.37x |
+| No such wait; watermarks of 0.97; queue load 0.1 | 2.43 | 204 | 93 | 1,060 | 1.82x |
+| Instead, first calls up to 0.9, and large cached contexts paused last | 2.43 | 178 | 77 | 954 | 1.51x |
+| First calls up to 1.0, and steps of up to 2.8 overheads | 2.44 | 139 | 64 | 717 | 1.18x |
+| Steps of 2.7, also for background calls ahead of a batch call | 2.72 | 127 | 61 | 636 | 1.20x |
+| Steps of 2.63 (chosen) | 2.68 | 131 | 63 | 655 | 1.21x |
+| Steps of 2.53 | 2.58 | 150 | 69 | 772 | 1.34x |
+
+Steps of 2.7 raised the p99 of a four-hour swing at 0.30 by 0.31, and those of 2.53 by 0.24. Nothing else made evaluations faster than 60 s:
+steps of 3.6, a watermark of 1.3, and a lower step limit for rollouts while evaluations wait each only made rollouts recompute.
+
+The rest is mostly the class itself. At the peak, interactive programs take 0.56 of the 0.63 that the cache allows, and 0.4.0 served
+evaluations ahead of all long interactive programs. A fluid bound with a perfect cache and known sizes is 39 s, so it does not exclude 1.25 times
+0.4.0 here. It does for bursts that fall on the peak: 166 s against 81 s, where 0.4.0's p99 is 14.8. Ranking young batch programs before
+the interactive background might close the gap, but class would then no longer precede attained service, so it was not built.
+
+## Batch admission
+
+A limit on the backlog alone failed over a store, where interactive calls wait at almost no queue load: 160 batch calls per engine stayed queued
+through a peak of an hour, and a stock server runs a promoted call to its end. First calls now queue only up to a minute's batch throughput.
+
+Claude Code at 0.33 with a period of four hours, 16 stock engines on `shared-cache-ssd`, and 32% more work. Without it, the p99 is 2.12 to 2.16.
+
+| Each row adds to the last | Short p99 |
+|---|---|
+| As without a store, but 0.1 below `restore_watermark` | 2.60 to 2.72 |
+| At most 0.1 s of prefill in a server | 2.57 |
+| Admission by throughput | 2.52 |
+| 0.2 below the watermark, and no engine with calls that have little slack | 2.49 |
+| Steps of 1.83 overheads | 2.45 |
+
+Batch programs have slots of their own. Inside the common limit they would have kept the published bound, but rejected interactive programs.
+
+## Floods
+
+Max-min fairness over all service is wrong for `swing`: at its peak, the largest tenant's share would not even cover its short programs.
+Only young calls are therefore divided, in a fluid fair queue that ordinary traffic leaves empty. Three false alarms needed more conditions:
+
+- One long call, or one program with a hundred subagents, is no flood.
+- An overload by everybody is none either. The largest tenant took all of its delay: `wide-fan-out` went from 3.2 to 46, `equal-length`
+  from 6.9 to 15, and `flash-crowd` from 2.8 to 3.2. With the condition of dominance they give 3.23, 6.74 and 2.73.
+- A flooding tenant's backlog got 3.6% of the others' programs rejected (p99 23). Its own limit of 0.04 gives none, and 3.26.
+
+Excess calls may take longer steps than batch calls. At 2.43 overheads, the cost model gives the 400 workers 65% of their throughput alone.
+The price is that the others' p99 beside `renaming-tenant` is 2.8, where the smaller service scale of 0.4.0 gave 2.5.
+
+## Weights
+
+Two tenants with weights 3 and 1 each offer a load of 0.9. Figures are service ratios per minute.
+
+| Design | One-call programs | `swing`'s programs |
+|---|---|---|
+| Attained service over weight, and the flood rule | 2.8 to 3.3 | 1.0 to 2.5 |
+| Also, a waiting tenant below its share makes others yield | 2.7 to 3.3 | 0.9 to 2.8 |
+| Also, a small backlog for a tenant above its share | 2.6 to 3.3 | 3.8 to 16 |
+| Also, a call's advance charge decays | 2.9 to 3.5 | 2.7 to 3.2 |
+
+Promotions ignore weights, so a deep backlog gave the light tenant a third of the engines. Calls that were stuck in an engine had counted as
+service for as long as they were bound. Recomputes do not count either: with them, the ratio of useful work was 2.6 for large contexts.
