@@ -25,6 +25,18 @@ def caplog(caplog: pytest.LogCaptureFixture) -> pytest.LogCaptureFixture:
 
 
 @pytest.fixture
+def list_uncollected() -> Iterator[Callable[[type], list[object]]]:
+    """Disable the collector, as a server nearly does. The function lists a type's new instances."""
+    gc.collect()
+    gc.disable()
+    earlier = {id(item): item for item in gc.get_objects()}
+    yield lambda kind: [
+        item for item in gc.get_objects() if type(item) is kind and id(item) not in earlier
+    ]
+    gc.enable()
+
+
+@pytest.fixture
 def start_cluster(tmp_path: Path) -> Iterator[Callable[..., LocalCluster]]:
     """Return a function that starts `plas up ARGUMENTS`. Its clusters stop after the test."""
     cluster_indexes = itertools.count()

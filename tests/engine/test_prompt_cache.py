@@ -1,12 +1,19 @@
 """When a host stops keeping the prompts of a shard's programs."""
 
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
+from plas.engine.adapter.attempt import Attempt
+from plas.engine.adapter.enrolment import Enrolment
+from plas.engine.adapter.requests import Request
 from plas.engine.host.group import EngineGroup
 from plas.engine.host.prompt_cache import ENTRY_OVERHEAD_BYTES, PromptCache
-from plas.protocol.engines import CommandFrame, DropPrompts
-from plas.protocol.settings import HOST_LEASE_S
+from plas.protocol.engines import Abort, CommandFrame, DropPrompts
+from plas.protocol.settings import HOST_LEASE_S, Limits
 from tests.engine.server_harness import Harness
 from tests.engine.test_group import build_dispatch
 
@@ -60,3 +67,32 @@ def test_least_recently_used_program_is_evicted():
         cache.mark_used(dispatches[0])
         assert cache.cached_bytes <= cache.max_bytes
     assert list(map(cache.find_base, dispatches)) == ["a", None, "c"]
+
+
+def test_aborted_request_is_freed_without_a_collection(list_uncollected):
+    """The deletion of a program aborts its requests, which refer to its whole history."""
+    harness = Harness()
+    harness.dispatch_call(0)
+    engine = harness.engine
+
+    async def abort_request():
+        is_sent = asyncio.Event()
+
+        async def stream_completion(*_arguments):
+            is_sent.set()
+            await asyncio.Future()
+
+        host = SimpleNamespace(clock=SimpleNamespace(get_time=lambda: harness.now))
+        client = SimpleNamespace(stream_completion=stream_completion)
+        config = Mock(limits=Limits(), time_scale=1.0, secret="", auth=Mock(api_keys={}))
+        fields = {"spec": engine.spec, "info": harness.info, "model": None}
+        enrolment = Enrolment(host, config, client, **fields, stall_timeout_s=1.0)
+        enrolment.engine, attempt = engine, engine.requests.by_attempt[0].attempt
+        async with enrolment._task_group:
+            enrolment.send_request(attempt.dispatch, Request(attempt.conversation, 1000))
+            await is_sent.wait()
+            enrolment.cancel_operation(0)
+            engine.handle_command(Abort(0, 0), harness.now)
+
+    asyncio.run(abort_request())
+    assert list_uncollected(Attempt) == []

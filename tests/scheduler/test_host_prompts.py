@@ -10,6 +10,7 @@ from plas.engine.host.prompt_cache import PromptCache
 from plas.protocol import calls
 from plas.protocol.calls import PromptPart
 from plas.protocol.engines import Dispatch, DropPrompts
+from plas.scheduler.core.submission import RequestError
 from tests.scheduler.shard_harness import build_finished
 from tests.scheduler.test_volatile_prompts import WAIT, list_contents, supply_prompt
 
@@ -101,3 +102,18 @@ def test_host_drops_the_prompts_of_an_idle_program(harness):
     harness.submit("c1", base_key=b"c0")
     dispatch = harness.host.complete_next()
     assert (dispatch.base_attempt_id, list_contents(dispatch)) == (0, [b"c0", b"c1"])
+
+
+def test_closed_shard_keeps_no_text(harness):
+    """Only a full collection frees the shard, and a deletion reaches only its next owner."""
+    harness.submit("c0", prompt_key=b"c0")
+    assert harness.shard.prompt_cache.cached_bytes
+    harness.shard.close()
+    assert harness.shard.prompt_cache.cached_bytes == 0
+
+
+def test_rejected_request_is_freed_without_a_collection(harness, list_uncollected):
+    harness.submit("c0")
+    harness.send(calls.FinishProgram)
+    [reply] = harness.submit("c1")
+    assert (reply.code, list_uncollected(RequestError)) == ("program_finished", [])

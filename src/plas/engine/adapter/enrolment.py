@@ -4,6 +4,7 @@ import asyncio
 import hmac
 import logging
 import math
+import weakref
 from collections import Counter
 from collections.abc import Callable, Coroutine
 from functools import partial
@@ -318,7 +319,9 @@ class Enrolment:
 
     async def _stream_completion(self, dispatch: Dispatch, request: Request) -> float:
         """Return the time of the first output, or infinity if the response has none."""
-        engine, attempt_id, task = self.engine, dispatch.attempt_id, asyncio.current_task()
+        engine, attempt_id = self.engine, dispatch.attempt_id
+        # A cancelled task refers to this frame, so a strong reference would leak the prompt.
+        get_task = weakref.ref(self._tasks[attempt_id])
         get_time, sampling = self._host.clock.get_time, dispatch.sampling
         prefill = find_repeated_prefill(request, self._info)
         open_request = engine.requests.by_attempt[attempt_id]
@@ -331,7 +334,7 @@ class Enrolment:
             if prefill:
                 chunk.remove_message_prefix(prefill)
             # A cancelled request stays open until its task runs again.
-            if self._tasks.get(attempt_id) is not task:
+            if self._tasks.get(attempt_id) is not get_task():
                 return
             if sampling.returns_token_data:
                 self._collect_tokens(attempt_id, chunk, sampling.is_text_completion)
@@ -354,7 +357,7 @@ class Enrolment:
         finally:
             self._poller.streams.pop(attempt_id, None)
             # An unstreamed response is delivered in this task, which can have cancelled itself.
-            if self._tasks.get(attempt_id) is not task:
+            if self._tasks.get(attempt_id) is not get_task():
                 raise asyncio.CancelledError
         return answered_at
 

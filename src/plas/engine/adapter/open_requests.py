@@ -105,7 +105,7 @@ class OpenRequests:
         self._step_count = self._updated_at = self._next_output_update_at = 0.0
         self._predicted: list[OpenRequest] = []
         """The opaque part of `prefilling`, in the order of `first_token_at`."""
-        self._last_sent: OpenRequest | None = None
+        self._last_sent_id: int | None = None
         self.time_scale = time_scale
         self._concurrent_at = self._prefilled_at = -math.inf
         self.silence_started_at: float | None = None
@@ -153,7 +153,7 @@ class OpenRequests:
         if dispatch.priority.get_class() in (EXCESS, BATCH):
             self.spare[dispatch.attempt_id] = request
         self._context_tokens += prompt_tokens
-        self._last_sent = request
+        self._last_sent_id = dispatch.attempt_id
         if self.silence_started_at is None:
             self.silence_started_at = now
 
@@ -342,7 +342,8 @@ class OpenRequests:
     def _record_first_tokens(self, request: OpenRequest, output_tokens: int, now: float) -> None:
         self.update_predictions(now)
         calibration, new_tokens = self.calibration, request.prompt_tokens - request.cached_tokens
-        is_only_prefill = request.is_first_prefill and self._last_sent is request
+        is_last_sent = self._last_sent_id == request.attempt.dispatch.attempt_id
+        is_only_prefill = request.is_first_prefill and is_last_sent
         # A request that is sent into the last slots can have waited inside the server.
         can_have_waited = 2 * self.count_decoding() > self.slots.count
         if is_only_prefill and not can_have_waited and request.lookup is None:

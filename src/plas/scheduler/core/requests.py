@@ -90,6 +90,7 @@ class RequestHandler:
                 request = resolve_call_ids(self._pools, program, request)
             self._handlers[request_type](peer, request, program, now)
         except RequestError as error:
+            error.__traceback__ = None  # It can form a cycle with a frame that holds the request.
             is_miss = error.code in ("program_not_found", "call_not_found")
             if is_miss and isinstance(request, calls.ChangeRequest):
                 self._late_changes.record_miss(program.key, now)

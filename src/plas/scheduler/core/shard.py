@@ -499,6 +499,7 @@ class Shard:
 
     def close(self) -> None:
         """Break the reference cycles of the shard's state, which the collector does not track."""
+        self.prompt_cache.set_limit(0)  # The shard itself stays until a full collection.
         for link in self.hosts.by_incarnation.values():
             for engine in link.engines.values():
                 engine.policy_state = None
