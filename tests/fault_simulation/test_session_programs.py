@@ -3,15 +3,19 @@
 import asyncio
 import json
 import random
+from functools import partial
 
 import pytest
 
+from plas.admin.resize import Coordinator
+from plas.gateway.owners import Owners
 from plas.protocol.routing import locate_program
 from plas.scheduler.core.programs import restore_dormant_program
 from plas.store.interface import ProgramStatus, StoredProgram
 from tests.fault_simulation.fleet import checks
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.fleet.http_client import HttpClient
+from tests.fault_simulation.test_cell_outage import start_request
 from tests.fault_simulation.test_stale_stores import start_fleet
 
 __all__ = ["start_fleet"]
@@ -141,6 +145,44 @@ def test_follow_up_with_its_session_needs_only_the_cell_of_the_session(start_fle
     fleet.stop(0, ["store", "scheduler"])
     run_call(fleet, "native", "c1", SESSION, parent="c0")
     assert read_program(fleet, SESSION).body["call_count"] == 2
+
+
+def test_former_shard_of_a_moved_record_does_not_write_it_again(start_fleet, monkeypatch):
+    """A gateway with an old slot map sends it the retry of a call that the shard has abandoned."""
+
+    async def hang(*_arguments, **_options):
+        await asyncio.Event().wait()
+
+    def locate_in_first_cell(_owners, request):
+        request.shard = 0
+        return 0
+
+    fleet = start_fleet()
+    sessions = [f"s{index}" for index in range(12)]
+    for index, session in enumerate(sessions):
+        run_call(fleet, "chat", "c0", session, f"p{index}")
+    monkeypatch.setattr(Coordinator, "_spread_map", hang)
+    fleet.start_resize(2, 1, 2)
+    fleet.simulation.run_for(60)
+    locate = partial(fleet.read_slot_map(0).locate_program, "t")
+    program_id, session = next(
+        (f"p{index}", session)
+        for index, session in enumerate(sessions)
+        if (locate(f"p{index}")[0], locate(session)[0]) == (1, 0)
+    )
+    request = build_call("chat", "", session, program_id, "next", simulation={"output_tokens": 500})
+    del request.headers["x-call-id"]
+    first = start_request(fleet, request)
+    fleet.simulation.run_for(1)
+    first.get_loop().kill()
+    fleet.simulation.run_for(1)
+    request.headers["x-session-id"] = next(name for name in sessions if locate(name)[0] == 1)
+    with monkeypatch.context() as patches:
+        patches.setattr(Owners, "locate", locate_in_first_cell)
+        response = send_request(fleet, request)
+    path = f"/v1/programs/{program_id}/calls/{response.headers['x-call-id']}"
+    assert read_program(fleet, path=path).status == 200
+    assert program_id not in fleet.list_stored_ids(0)
 
 
 def lose_forwarding_record(fleet, api):

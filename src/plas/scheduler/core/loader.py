@@ -116,8 +116,11 @@ class ProgramLoader:
             self._programs.forget_if_unused(program)
 
     def _can_claim_call(self, submit: Submit | None) -> bool:
-        """Such a request admits nothing, so a shard can serve it after giving its slot away."""
-        if submit is None or submit.is_lookup:
+        """Such a request admits nothing, so a shard can serve it after giving its slot away.
+
+        One with a `session_hash` would write a forwarding record instead.
+        """
+        if submit is None or submit.is_lookup or submit.session_hash:
             return False
         program = self._abandoned.find_live_program(
             submit.tenant, submit.retry_key, submit.is_retry
