@@ -2,6 +2,8 @@
 
 import pytest
 
+from plas.protocol.cost_model import DEFAULT_COST_MODEL
+from plas.protocol.engines import Finished
 from plas.protocol.priority import BATCH
 from plas.protocol.settings import Limits, TenantSettings
 from tests.policy.policy_harness import LONG_PROGRAM_US, THRESHOLD_S, PlasFleet
@@ -138,8 +140,50 @@ def test_published_bound_covers_the_slots_of_batch_programs():
 def test_batch_calls_leave_slots_of_a_real_server_free(slot_count, is_long_stream, expected_count):
     fleet = PlasFleet(0)
     fleet.add_engine(0, max_num_seqs=slot_count, is_server=True, can_preempt=False)
+    complete_batch_calls(fleet, 400, 200)
     calls = [
         submit_batch_call(fleet, f"b{index}", 100, is_long_stream=is_long_stream)
         for index in range(40)
     ]
     assert len(list_bound(fleet, calls)) == expected_count
+
+
+def submit_reasoning_calls(fleet, name):
+    """Return the bound ones of 40 calls whose outputs can have 50,000 tokens."""
+    calls = [submit_batch_call(fleet, f"{name}{i}", 1000, is_long_stream=True) for i in range(40)]
+    return list_bound(fleet, calls)
+
+
+def complete_batch_calls(fleet, call_count, output_tokens):
+    for _ in range(call_count):
+        call = submit_batch_call(fleet, f"earlier{len(fleet.programs)}", 100)
+        call.record.output_tokens = output_tokens
+        fleet.finish_call(call, Finished(0, 0, 0, 0, 0, "completed", "", b"", "stop", 0, 0, 0, 0))
+
+
+@pytest.mark.parametrize(
+    ("call_count", "output_tokens", "expected_count"), [(0, 0, 5), (5, 30_000, 3), (400, 200, 40)]
+)
+def test_batch_calls_leave_cache_for_the_outputs_that_their_tenant_usually_has(
+    call_count, output_tokens, expected_count
+):
+    fleet = PlasFleet(1)
+    complete_batch_calls(fleet, call_count, output_tokens)
+    assert len(submit_reasoning_calls(fleet, "b")) == expected_count
+
+
+def test_batch_calls_leave_step_time_for_their_outputs():
+    fleet = PlasFleet(0)
+    fleet.add_engine(0, cache_tokens=10_000_000)
+    complete_batch_calls(fleet, 5, 50_000)
+    cost_model = DEFAULT_COST_MODEL
+    decode_s = (
+        len(submit_reasoning_calls(fleet, "b")) * cost_model.compute_decode_ps(51_000, 1) / 1e12
+    )
+    assert decode_s / cost_model.step_overhead_s == pytest.approx(1.63, abs=0.1)
+
+
+def test_batch_calls_that_have_only_started_admit_no_backlog():
+    fleet = PlasFleet(1)
+    calls = admit_batch_programs(fleet, 5000)
+    assert len(calls) - len(list_bound(fleet, calls)) == 2

@@ -39,7 +39,7 @@ class BatchAdmission:
         has_capacity = interactive.compute_queue_load(own_us) < FREE_BACKLOG_RATIO * free_load
         pending_count = self._pending_counts.total()
         queued_count = pending_count + sum(t.queued_young_count for t in tenants.values())
-        start_rate = sum(t.recent_us / (t.call_us + 1) for t in tenants.values()) / SHARE_S
+        start_rate = sum(tenant.completed_count for tenant in tenants.values()) / SHARE_S
         min_count = MIN_QUEUED_COUNT * max(self._slots.engine_count, 1)
         has_capacity &= queued_count < min_count + MAX_QUEUE_WAIT_S * start_rate
         if has_capacity and self._slots.has_batch_slot(name, pending_count):

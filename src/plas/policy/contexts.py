@@ -76,6 +76,8 @@ class Binding(msgspec.Struct, gc=False):
     priority_class: PriorityClass
     deadline_weight: float
     prefill_us: int
+    output_tokens: int
+    """Its part of `EngineLoad.spare_output_tokens`."""
     expires_at: float = 0.0
 
 
@@ -87,6 +89,11 @@ def get_program_state(member: PoolMember) -> ProgramState:
 def get_binding(call: OpenCall) -> Binding:
     assert isinstance(call.policy_state, Binding)
     return call.policy_state
+
+
+def predict_output_tokens(call: OpenCall) -> int:
+    tenant = get_program_state(call.member).tenant
+    return min(int(tenant.output_tokens), call.record.sampling.max_tokens)
 
 
 def _extend_branch(
@@ -203,7 +210,11 @@ class ContextTracker:
         load.add_calls(1, priority_class)
         load.deadline_weight += deadline_weight
         load.add_tokens(tokens, priority_class)
-        call.policy_state = Binding(load, tokens, priority_class, deadline_weight, prefill_us)
+        output_tokens = predict_output_tokens(call) if priority_class in SPARE_CLASSES else 0
+        load.spare_output_tokens += output_tokens
+        call.policy_state = Binding(
+            load, tokens, priority_class, deadline_weight, prefill_us, output_tokens
+        )
 
     def release_call(self, call: OpenCall, report: Finished | None, now: float) -> EngineLoad:
         """Unbind `call`. The context of a program's last call stays active for `idle_grace_s`."""
@@ -216,6 +227,9 @@ class ContextTracker:
         load = binding.load
         load.add_calls(-1, binding.priority_class)
         load.deadline_weight -= binding.deadline_weight
+        load.spare_output_tokens -= binding.output_tokens
+        if report is not None and report.outcome == "completed":
+            state.tenant.record_completion(call.record.output_tokens)
         _extend_branch(state, call, load, report, now)
         if state.bound_count:
             load.add_tokens(-binding.tokens, binding.priority_class)

@@ -62,6 +62,8 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
     spare_call_count: int = 0
     spare_tokens: int = 0
     """The load of excess and batch calls, which no other field includes."""
+    spare_output_tokens: int = 0
+    """The expected outputs of those calls."""
     other_call_count: int = 0
     other_tokens: int = 0
     """The parts of `call_count` and `context_tokens` that stand for the load of other shards."""

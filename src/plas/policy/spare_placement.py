@@ -7,7 +7,7 @@ import math
 
 from plas.policy.batching import SLACK_HORIZON_STEPS
 from plas.policy.call_queue import CallQueue
-from plas.policy.contexts import get_program_state
+from plas.policy.contexts import get_program_state, predict_output_tokens
 from plas.policy.engines import EngineLoad, EnginePool
 from plas.policy.load_monitor import LoadMonitor
 from plas.policy.parameters import PlasParameters
@@ -132,7 +132,9 @@ class SparePlacement:
         if call_count == load.other_call_count:
             return True
         tokens = load.context_tokens + load.spare_tokens + call.prompt_tokens
+        tokens += load.spare_output_tokens + predict_output_tokens(call)
         max_step_s = self._get_step_ratio(priority_class) * load.overhead_s
+        max_step_s -= load.spare_output_tokens * load.context_token_s
         return tokens * load.token_share < self._compute_watermark(call, load, is_cached) and (
             not expects_others or load.compute_total_step_s() < max_step_s
         )

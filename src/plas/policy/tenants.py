@@ -23,6 +23,9 @@ SHARE_S = 15.0
 INITIAL_CALL_US = 50_000.0
 CALL_WEIGHT = 1 / 16
 """The weight of the latest call in the moving average of a tenant's service per call."""
+INITIAL_OUTPUT_TOKENS = 16_384.0
+OUTPUT_WINDOW_TOKENS = 16_384
+"""A tenant's typical output starts at the first value, and follows this many recent tokens."""
 MAX_WEIGHT_RATIO = 1e4
 """A limit on relative weights keeps an engine's levels within their ranges."""
 MAJORITY_SHARE = 1 / 3
@@ -79,6 +82,10 @@ class Tenant(msgspec.Struct, gc=False, eq=False):
     """Its service, decaying over `SHARE_S`. A call counts as `call_us` until it ends."""
     call_us: float = INITIAL_CALL_US
     """The mean service of its recent calls."""
+    output_tokens: float = INITIAL_OUTPUT_TOKENS
+    """The mean of its recent outputs. Each counts by its length, as it does in a running batch."""
+    completed_count: float = 0.0
+    """The number of its completed calls, decaying over `SHARE_S`."""
     relative_weight: float = 1.0
     """Its weight over the mean of all weights, each of which counts by its tenant's usage."""
     is_flooding: bool = False
@@ -98,6 +105,11 @@ class Tenant(msgspec.Struct, gc=False, eq=False):
         self.load.pending_us -= service_us
         if priority_class is FOREGROUND:
             self.load.foreground_us += service_us
+
+    def record_completion(self, output_tokens: int) -> None:
+        self.completed_count += 1
+        weight = -math.expm1(-output_tokens / OUTPUT_WINDOW_TOKENS)
+        self.output_tokens += weight * (output_tokens - self.output_tokens)
 
     def compute_weighted_service_us(self) -> float:
         return self.recent_us / self.settings.weight
@@ -253,6 +265,7 @@ class Tenants:
             load.rejected_us *= history_decay
             tenant.admitted_count *= recent_decay
             tenant.recent_us *= share_decay
+            tenant.completed_count *= share_decay
             tenant.usage_us *= usage_decay
             tenant.usage_count *= usage_decay
             tenant.measured_waiting_us = tenant.waiting_us
