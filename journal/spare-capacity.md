@@ -52,6 +52,23 @@ Claude Code at 0.33 with a period of four hours, 16 stock engines on `shared-cac
 
 Batch programs have slots of their own. Inside the common limit they would have kept the published bound, but rejected interactive programs.
 
+## Long outputs
+
+Placement first counted only prompts. 600 batch calls with 1,000 tokens of prompt and 16,000 to 32,000 of output then took almost every slot of
+two stock engines, and outgrew their caches and steps together. Admission took those bindings for throughput and queued more, which were promoted.
+A spare call now counts its tenant's length-weighted mean output, and admission counts completions. The two were not measured apart.
+
+| Beside `steady` at 0.50, one seed | Short p99 | Longest interactive wait | Batch calls completed in 1,400 s |
+|---|---|---|---|
+| No batch work | 1.75 | 4 s | |
+| Prompts only | 210 | 1,085 s | 169 |
+| With expected outputs | 3.17 | 437 s | 145 |
+| Over `shared-cache-ssd`, prompts only | 185 | 744 s | 210 |
+| Over `shared-cache-ssd`, with expected outputs | 2.64 | 292 s | 141 |
+
+The mean starts high, because the first wave of long outputs is bound before any has ended. `max_tokens` alone would idle the fleet for clients that
+set none. On `rollouts` with 4 stock engines, the p99 stays at 2.5, and the batch's useful work goes from 1.15 to 1.13 engines.
+
 ## Floods
 
 Max-min fairness over all service is wrong for `swing`: at its peak, the largest tenant's share would not even cover its short programs.
