@@ -207,6 +207,17 @@ def test_first_attempt_is_not_lost_without_a_fault():
     assert run.list_failed_checks() == ["rerun"]
 
 
+@pytest.mark.parametrize("reported_us", [0, 1000])
+@pytest.mark.parametrize(("excess_us", "expected"), [(0, []), (1, ["overcharge"])])
+def test_displacement_excuses_a_retry_and_its_own_bound(reported_us, excess_us, expected):
+    run, last_line = Run(), build_line(5.5, "b", reported_us)
+    last_line.displaced_us = 700
+    run.ledger[2:] = [build_line(5.0, "b", reported_us)] * bool(reported_us)
+    run.ledger += [last_line, build_line(6.0, "b", 2000, attempt=2)]
+    run.set_final_total(4700 + reported_us + excess_us)
+    assert run.list_failed_checks() == expected
+
+
 def test_lost_attempt_stops_before_its_retry():
     run = Run()
     run.retry_call_b()

@@ -46,6 +46,7 @@ class LedgerLine(msgspec.Struct, gc=False):
     decode_tokens: int
     service_us: int
     waited_s: float = 0.0
+    displaced_us: int = 0
 
 
 class WorkSample(msgspec.Struct, gc=False):
@@ -77,6 +78,8 @@ class CallLog(msgspec.Struct, gc=False):
     streams: list[Streamed] = []
     failures: list[Failure] = []
     attempts: list[AttemptLog] = []
+    displaced_us: dict[int, int] = {}
+    """By the number of each displaced attempt, the most work that it has not reported."""
     abandoned_at: float | None = None
 
     def find_submitted_at(self) -> float | None:
@@ -277,6 +280,11 @@ class Evidence:
             return  # The program's client kept no history.
         call = program.get_call(line.call_id)
         attempts = call.attempts
+        if line.displaced_us:
+            call.displaced_us[line.attempt] = line.displaced_us
+            earlier = (item.get_service_us() for item in attempts if item.number == line.attempt)
+            if line.service_us <= max(earlier, default=0):
+                return
         for attempt in attempts:
             if attempt.number == line.attempt and attempt.engine == line.engine:
                 break

@@ -98,8 +98,10 @@ def count_lost_attempts(evidence: Evidence, call: CallLog) -> int:
     """An attempt that was lost before any work is visible only as a gap in the numbers."""
     if not call.attempts or call.attempts[-1].number == 1:
         return 0
-    waits = _find_returned_attempts(evidence, call).values()
-    return call.attempts[-1].number - 1 - sum(not evidence.find_outages(*wait) for wait in waits)
+    waits = _find_returned_attempts(evidence, call).items()
+    returned = {number for number, wait in waits if not evidence.find_outages(*wait)}
+    last_number = call.attempts[-1].number
+    return last_number - 1 - len((returned | call.displaced_us.keys()) - {last_number})
 
 
 def measure_work_us(program: ProgramLog) -> int:
@@ -115,6 +117,7 @@ def check_service_ceiling(evidence: Evidence, program: ProgramLog) -> Iterator[V
         return
     allowance_us = 0
     for call in program.calls.values():
+        allowance_us += sum(call.displaced_us.values())
         if lost_count := count_lost_attempts(evidence, call):
             context_tokens = max(
                 (result.prompt_tokens + result.output_tokens for result in call.results), default=0
@@ -132,7 +135,7 @@ def check_service_ceiling(evidence: Evidence, program: ProgramLog) -> Iterator[V
 
 
 def check_reruns(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:
-    """An attempt runs once, and another follows only a fault of its engine or a wait timeout."""
+    """An attempt runs once, and another follows only a fault, a wait timeout or a displacement."""
     for call in program.calls.values():
         messages = [
             f"engine {attempt.engine} ran attempt {attempt.number} again: its totals did not grow"
@@ -141,7 +144,7 @@ def check_reruns(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]
                 after.service_us <= before.service_us for before, after in pairwise(attempt.samples)
             )
         ]
-        returned = _find_returned_attempts(evidence, call)
+        returned = _find_returned_attempts(evidence, call).keys() | call.displaced_us.keys()
         if call.attempts and call.attempts[0].number > 1 and 1 not in returned:
             submitted_at = call.find_earliest_admission()
             started_at = call.attempts[0].samples[0].at + evidence.max_clock_skew_s

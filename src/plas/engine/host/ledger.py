@@ -9,7 +9,8 @@ import msgspec
 
 from plas.engine.clock import ModelClock
 from plas.engine.host.group import EngineGroup
-from plas.protocol.engines import HostReport, Snapshot, Work
+from plas.protocol.engines import Finished, HostReport, Snapshot, Work
+from plas.protocol.priority import SPARE_CLASSES
 from plas.protocol.routing import get_public_id
 from plas.runtime.config import ConfigError
 
@@ -33,6 +34,16 @@ class LedgerEntry(msgspec.Struct, gc=False, omit_defaults=True):
     service_us: int
     waited_s: float | None = None
     """Model seconds since the last token, if the call is waiting."""
+    displaced_us: int = 0
+    """The most unreported work of a batch or excess request that the adapter has aborted."""
+
+
+def _get_displaced_us(group: EngineGroup, report: Work) -> int:
+    if not isinstance(report, Finished) or report.outcome != "aborted":
+        return 0
+    dispatch = group.dispatches.get(report.attempt_id)
+    is_spare = dispatch is not None and dispatch.priority.get_class() in SPARE_CLASSES
+    return report.unconfirmed_service_us if is_spare else 0
 
 
 class Ledger:
@@ -70,9 +81,11 @@ class Ledger:
             if isinstance(report, Snapshot):
                 self.record_reports(group, report.attempts, now)
             elif isinstance(report, Work):
-                if report.service_us <= recorded_service_us.get(report.attempt_id, 0):
+                displaced_us = _get_displaced_us(group, report)
+                service_us = report.service_us + displaced_us
+                if service_us <= recorded_service_us.get(report.attempt_id, 0):
                     continue
-                recorded_service_us[report.attempt_id] = report.service_us
+                recorded_service_us[report.attempt_id] = service_us
                 dispatch = group.dispatches[report.attempt_id]
                 entries.append(
                     LedgerEntry(
@@ -86,6 +99,7 @@ class Ledger:
                         report.decode_tokens,
                         report.service_us,
                         report.waited_s + lag_s if report.waited_s else None,
+                        displaced_us,
                     )
                 )
         if entries:
