@@ -25,6 +25,7 @@ CODEX_TOOLS = [build_function("run"), {"type": "web_search", "external_web_acces
         ("responses", {"tools": [{"type": "function", "function": {"name": "a"}}]}, "tools[0]"),
         ("chat/completions", {"return_meta_info": True}, "return_meta_info"),
         ("chat/completions", {"plas_disable_thinking": True}, "plas_disable_thinking"),
+        ("chat/completions", {"messages": [USER, {"role": "tools", "content": []}]}, "`role`"),
         ("messages", {"plas_disable_thinking": True}, "plas_disable_thinking"),
         ("responses", {"plas_disable_thinking": True}, "plas_disable_thinking"),
         ("messages", {"messages": [USER | {"clear_at": "never"}]}, "clear_at"),

@@ -292,6 +292,8 @@ def _encode_content(
     for index, message in enumerate(messages):
         if message.role == "assistant":
             call.last_output = message
+        elif message.role == TOOLS_ROLE:  # A host would take it for the request's tools.
+            raise build_request_error(f"the `role` {TOOLS_ROLE!r} is invalid; a result has 'tool'")
         if message.tool_calls or message.tool_call_id:
             encoded = encoded_messages[index]
             encoded_messages[index] = remove_program_tags(message, encoded, list_tools)
