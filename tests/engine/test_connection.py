@@ -117,3 +117,14 @@ def test_rejection_has_the_delay_of_its_retry_after(status, value, expected_s):
     with pytest.raises(ServerError) as raised:
         request_completions([response], 1)
     assert raised.value.retry_after_s == expected_s
+
+
+def test_refused_request_is_freed_without_a_collection(list_uncollected):
+    async def send_request():
+        with socket.socket() as unused_socket, contextlib.suppress(ServerError):
+            unused_socket.bind(("127.0.0.1", 0))
+            client = ServerClient(f"http://127.0.0.1:{unused_socket.getsockname()[1]}", None)
+            await client.stream_completion(b"{}", pytest.fail)
+
+    asyncio.run(send_request())
+    assert list_uncollected(Connection) == []

@@ -50,7 +50,7 @@ class ConnectError(OSError):
     @classmethod
     def from_cause(cls, cause: OSError) -> "ConnectError":
         error = cls(f"cannot connect: {str(cause) or f'timeout after {CONNECT_TIMEOUT_S:g} s'}")
-        error.__cause__ = cause
+        error.__cause__ = cause.with_traceback(None)  # Its frames refer to the error's future.
         return error
 
 
