@@ -14,7 +14,11 @@ from plas.deploy.policies import create_policy
 from plas.protocol import rpc
 from plas.protocol.wire import ToScheduler
 from plas.runtime.config import ClusterConfig, ConfigError
-from plas.runtime.garbage_collection import configure_garbage_collector, retain_free_heap
+from plas.runtime.garbage_collection import (
+    collect_discarded_objects,
+    configure_garbage_collector,
+    retain_free_heap,
+)
 from plas.runtime.ports import join_address
 from plas.runtime.reload import start_reloading
 from plas.runtime.security import build_credentials, check_listen_address, is_wildcard
@@ -157,6 +161,7 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
             server.traces.run(),
             LogPurger(store, server.shards, server.slot_maps).run(),
             position_file.run_updates(),
+            collect_discarded_objects(lambda: server.dropped_shard_count),
         )
         tasks += map(asyncio.create_task, coroutines)
         loop = asyncio.get_running_loop()

@@ -1,8 +1,11 @@
 """Garbage collector and allocator settings for processes that hold many calls at once."""
 
+import asyncio
 import gc
+from collections.abc import Callable
 
 HEAP_PRIMING_BYTES = 30 * 1024 * 1024
+COLLECTION_INTERVAL_S = 2.0
 
 
 def configure_garbage_collector() -> None:
@@ -13,6 +16,20 @@ def configure_garbage_collector() -> None:
     """
     gc.freeze()
     gc.set_threshold(50_000, 20, 100)
+
+
+async def collect_discarded_objects(get_discard_count: Callable[[], int]) -> None:
+    """Run a full collection after each rise of the count, since the thresholds would take days.
+
+    It waits for an interval, in which pending operations release the objects. Runs until cancelled.
+    """
+    collected_count = 0
+    while True:
+        discard_count = get_discard_count()
+        await asyncio.sleep(COLLECTION_INTERVAL_S)
+        if discard_count > collected_count:
+            collected_count = discard_count
+            gc.collect()
 
 
 def retain_free_heap() -> None:

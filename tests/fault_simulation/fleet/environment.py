@@ -71,6 +71,7 @@ def patch_environment(simulation):
         "sqlite3.connect": connect_after_delay,
         "gc.freeze": lambda: None,
         "gc.set_threshold": lambda *_: None,
+        "plas.runtime.garbage_collection.COLLECTION_INTERVAL_S": 1e9,
         "plas.runtime.garbage_collection.HEAP_PRIMING_BYTES": 0,
         # No fault loses a write that the operating system has accepted.
         "os.fsync": lambda _: None,

@@ -89,6 +89,7 @@ class SchedulerServer:
         allows_model_rollback: bool = False,
     ) -> None:
         self.shards: dict[int, Shard] = {}
+        self.dropped_shard_count = 0
         self.scheduler_addresses: list[str] = []
         self.store_heartbeat_at = time.monotonic()
         """When the store last answered a heartbeat."""
@@ -195,6 +196,7 @@ class SchedulerServer:
         if shard is not None:
             logger.info("lost shard %d at epoch %d", index, shard.epoch)
             shard.close()
+            self.dropped_shard_count += 1
 
     def _apply_slot_map(self) -> None:
         self._configure_shards()

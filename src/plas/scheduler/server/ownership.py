@@ -10,7 +10,7 @@ from collections import deque
 
 from plas.protocol.rpc import split_address
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
-from plas.scheduler.server.clock import read_wait_clock
+from plas.scheduler.server.clock import WaitTimer
 from plas.scheduler.server.driver import SchedulerServer
 from plas.scheduler.server.leases import LeaseTable
 from plas.scheduler.server.link_probe import LinkProbe
@@ -93,9 +93,9 @@ class Ownership:
             await self._store.remove_scheduler(name, incarnation)
 
     async def _send_heartbeat(self) -> Membership:
-        started_at = read_wait_clock()
-        membership = await self._store.send_heartbeat(self._describe_self())
-        self._round_trips_s.append(read_wait_clock() - started_at)
+        with contextlib.closing(WaitTimer()) as timer:
+            membership = await self._store.send_heartbeat(self._describe_self())
+            self._round_trips_s.append(timer.get_elapsed_s())
         self._link_probe.observe_heartbeat()
         if membership.recovery_version != self._server.recovery_version:
             self._server.recovery_version = membership.recovery_version
