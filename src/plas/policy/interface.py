@@ -5,7 +5,7 @@ it rebuilds from `add_engine`, `add_program`, `adopt_call` and `enqueue_call` af
 Its measurements come back through `restore_state`. Times are model seconds.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Literal, NamedTuple, Protocol
 
 from plas.policy.views import EngineHandle, OpenCall, PoolMember, Program
@@ -52,8 +52,8 @@ class Policy(Protocol):
 
     def update_engine(self, engine: EngineHandle, status: EngineStatus, now: float) -> None: ...
 
-    def update_share(self, engine: EngineHandle, now: float) -> None:
-        """`engine.share` has changed."""
+    def update_shares(self, engines: Iterable[EngineHandle], now: float) -> None:
+        """The `share` of each of `engines` has changed."""
 
     def claim_slots(self, now: float) -> float:
         """Return the slots of active programs by which shared engines are divided."""

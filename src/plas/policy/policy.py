@@ -6,7 +6,7 @@ it holds calls in its own queue, and rejects new programs before their recompute
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 import msgspec
 
@@ -113,13 +113,13 @@ class PlasPolicy:
         for owner in status.evicted_programs:
             self._contexts.record_eviction(load, owner)
 
-    def update_share(self, engine: EngineHandle, now: float) -> None:
-        load = self._pool.get_load(engine)
-        previous_count = load.other_call_count
-        load.apply_share(self._parameters.restore_watermark, now)
+    def update_shares(self, engines: Iterable[EngineHandle], now: float) -> None:
+        for load in map(self._pool.get_load, engines):
+            previous_count = load.other_call_count
+            load.apply_share(self._parameters.restore_watermark, now)
+            if load.other_call_count < previous_count:
+                self._next_schedule_at = now
         self._apply_shares()
-        if load.other_call_count < previous_count:
-            self._next_schedule_at = now
 
     def claim_slots(self, now: float) -> float:
         """A claim does not fall during promotions, whose rate the progress bound relies on."""

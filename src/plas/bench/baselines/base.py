@@ -2,7 +2,7 @@
 
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from operator import attrgetter
 
 import msgspec
@@ -60,7 +60,7 @@ class BaselinePolicy(ABC):
         """No baseline reads the engines' own figures."""
         return
 
-    def update_share(self, engine: EngineHandle, now: float) -> None:
+    def update_shares(self, engines: Iterable[EngineHandle], now: float) -> None:
         """A baseline uses a shared engine as if it were its own."""
         return
 

@@ -1,5 +1,6 @@
 """What a shard does with the reports of engine hosts, and with the loss of a host."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 
 from plas.protocol.calls import OUTPUT_LOST_CAUSE
@@ -58,6 +59,7 @@ class ReportHandler:
         self._sharing = sharing
 
     def handle_reports(self, link: HostLink, reports: Iterable[HostReport], now: float) -> None:
+        shares: dict[EngineHandle, EngineShare] = {}
         for report in reports:
             if type(report) is Previews:
                 self._waiters.relay_previews(link.attempts, report.items, now)
@@ -72,8 +74,12 @@ class ReportHandler:
                 self._handle_finished(link, report, now)
             elif type(report) is Progress:
                 self._handle_progress(link, report, now)
-            else:
+            elif type(report) is not EngineShare:
                 self._handle_control_report(link, report, now)
+            elif report.engine in link.engines:
+                shares[link.engines[report.engine]] = report
+        if shares:
+            self._apply_shares(shares, now)
 
     def _handle_control_report(self, link: HostLink, report: HostReport, now: float) -> None:
         if isinstance(report, Polled):
@@ -91,8 +97,6 @@ class ReportHandler:
             self._add_engine(link, report.spec, now)
         elif isinstance(report, EngineDraining):
             self._drain_engine(link, report.engine, now)
-        elif isinstance(report, EngineShare):
-            self._apply_share(link.engines.get(report.engine), report, now)
         elif isinstance(report, EngineFailed) and report.engine in link.engines:
             self._stop_using(link.engines.pop(report.engine), now)
 
@@ -233,11 +237,15 @@ class ReportHandler:
             self._pools.add_engine(engine, now)
             self._sharing.handle_new_engine(engine)
 
-    def _apply_share(self, engine: EngineHandle | None, share: EngineShare, now: float) -> None:
-        if engine is not None:
+    def _apply_shares(self, shares: dict[EngineHandle, EngineShare], now: float) -> None:
+        """Each heartbeat can change every share, and each update of a policy visits all engines."""
+        engines_by_model = defaultdict(list)
+        for engine, share in shares.items():
             engine.share = share
             if engine.is_enrolled and not engine.is_draining:
-                self._pools.by_model[engine.spec.model].policy.update_share(engine, now)
+                engines_by_model[engine.spec.model].append(engine)
+        for model, engines in engines_by_model.items():
+            self._pools.by_model[model].policy.update_shares(engines, now)
 
     def _drain_engine(self, link: HostLink, index: int, now: float) -> None:
         engine = link.engines.get(index)
