@@ -44,6 +44,16 @@ def test_spare_prefills_lengthen_steps_up_to_the_limit_of_their_class(priority, 
     assert measured == pytest.approx(slowdown, abs=0.15)
 
 
+def test_outputs_of_preempted_batch_calls_yield_their_cache():
+    driver = EngineDriver(cache_tokens=100_000)
+    batch_ids = [driver.submit(0, 100, 12_000, priority=BATCH_PRIORITY) for _ in range(10)]
+    driver.submit(70, 100, 10_000, priority=FOREGROUND_PRIORITY)
+    attempt_id = driver.submit(80, 20_000, 10, LONG_PROGRAM_US)
+    driver.run(until_s=170)
+    assert driver.results[attempt_id].max_wait_s < 1
+    assert sum(item in driver.results for item in batch_ids) >= 5
+
+
 def list_aborted_ids(harness):
     return [item.attempt_id for item in harness.list_reports(Finished) if item.outcome == "aborted"]
 

@@ -14,7 +14,7 @@ from typing import Annotated, Generic, TypeVar
 import msgspec
 
 from plas.protocol.cost_model import MAX_NUM_SEQS, MAX_STEP_TOKENS, PS_PER_S, CostModel
-from plas.protocol.priority import BACKGROUND, BATCH, EXCESS, Priority
+from plas.protocol.priority import BACKGROUND, BATCH, EXCESS, SPARE_CLASSES, Priority
 
 PROMOTED_LEVEL = -1
 BACKGROUND_LEVEL = 64
@@ -74,6 +74,8 @@ class Request(msgspec.Struct, Generic[HandleT], gc=False, eq=False):
     priority: Priority
     allowed_step_s: float
     """Its prefill may lengthen a step to this, whatever the foreground requests need."""
+    resumed_tokens: int
+    """The output of earlier attempts, which this one continues."""
     level: int = 0
     """A lower level runs first and preempts. Requests of one level run in order of arrival."""
 
@@ -86,6 +88,7 @@ def create_request(
     prompt_tokens: int,
     cost_model: CostModel,
     now: float,
+    resumed_tokens: int = 0,
 ) -> Request[HandleT]:
     alone_s = cost_model.step_overhead_s + cost_model.compute_decode_ps(prompt_tokens, 1) / PS_PER_S
     request = Request(
@@ -97,6 +100,7 @@ def create_request(
         prefill_tokens=prompt_tokens,
         prefill_token_s=cost_model.compute_prefill_ps(prompt_tokens, 1) / PS_PER_S,
         priority=priority,
+        resumed_tokens=resumed_tokens,
         allowed_step_s=priority.step_ratio * cost_model.step_overhead_s,
     )
     request.level = compute_level(request, attained_service_us, 0)
@@ -115,7 +119,11 @@ def compute_level(request: Request[HandleT], attained_service_us: int, output_to
     if request.token_interval_s < math.inf:
         return attained_service_us.bit_length()
     # A waiting request holds its context or must recompute it, so large contexts run first.
-    doublings = math.log2(1 + (attained_service_us << 32) / (1 + request.prompt_tokens) ** 2)
+    context_tokens = request.prompt_tokens
+    if request.priority.deferred_class in SPARE_CLASSES:
+        # Long outputs would otherwise take turns in the cache, and none of them would end.
+        context_tokens += request.resumed_tokens + output_tokens
+    doublings = math.log2(1 + (attained_service_us << 32) / (1 + context_tokens) ** 2)
     return FIRST_LEVELS[request.priority.deferred_class] + int(4 * doublings)
 
 

@@ -182,6 +182,8 @@ class BatchScheduler:
             elif not running:
                 for preempted in waiting:
                     self._drop_output(preempted)
+            elif has_slot and (holder := self._find_spare_output()) is not None:
+                self._drop_output(holder)
             elif sequence.rank < running[-1].rank:
                 self._preempt(running[-1], now)
             elif not (has_slot and sequence.rank[0] < 0 and self._drop_last_output()):
@@ -245,6 +247,15 @@ class BatchScheduler:
         self.held_output_tokens -= sequence.held_output_tokens
         sequence.held_output_tokens = 0
         sequence.is_context_complete = False
+
+    def _find_spare_output(self) -> Sequence | None:
+        """Return the last waiting sequence whose output must yield to the first one."""
+        for index in range(len(self.waiting) - 1, 0, -1):
+            if not self.policy.uses_spare_capacity(sequence := self.waiting[index]):
+                break
+            if sequence.held_output_tokens:
+                return sequence
+        return None
 
     def _drop_last_output(self) -> bool:
         """Free the output of the last waiting sequence that holds one. Return whether one did."""

@@ -66,6 +66,10 @@ class FcfsPolicy:
         """Rank the context of a sequence that stops running. The lowest is evicted first."""
         return now
 
+    def uses_spare_capacity(self, sequence: Sequence) -> bool:
+        """Return whether, while it waits, its output yields to any sequence of an earlier rank."""
+        return False
+
     def get_reserved_tokens(self, sequence: Sequence, last_running: Sequence) -> int:
         """Return how much of the cache must stay unpinned for `sequence` to start."""
         return 0

@@ -34,6 +34,7 @@ class PlasEnginePolicy(FcfsPolicy):
             prompt_tokens=dispatch.prompt_tokens,
             cost_model=self.spec.cost_model,
             now=now,
+            resumed_tokens=dispatch.resumed_tokens,
         )
         if request.token_interval_s < math.inf:
             self._foreground[sequence] = request
@@ -78,6 +79,9 @@ class PlasEnginePolicy(FcfsPolicy):
             sequence.first_token_s is None and batching.is_overdue(request, now)
             for sequence, request in self._promoted.items()
         )
+
+    def uses_spare_capacity(self, sequence: Sequence) -> bool:
+        return sequence.rank[0] >= batching.EXCESS_LEVEL
 
     def get_reserved_tokens(self, sequence: Sequence, last_running: Sequence) -> int:
         if self.spec.host_tier is not None:
