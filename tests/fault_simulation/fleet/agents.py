@@ -82,7 +82,7 @@ class Agent:
         self._simulation, self._config = deployment.simulation, deployment.config
         self._rng = rng = self._simulation.create_rng(name)
         self.history = AgentHistory(name, rng.choice(TENANTS), rng.choice(KINDS))
-        self.history.has_retention = self._config.retention_s is not None
+        self.history.retention_s = self._config.retention_s
         self._client = HttpClient(deployment, self.history.tenant, rng)
         self._generated_share = rng.choice([0.0, 0.0, 0.5, 1.0])
         self._messages = []
@@ -143,13 +143,14 @@ class Agent:
         if program_id is None:
             return
         program, path = self.history.get_program(program_id), build_program_path(program_id)
+        calls = self.history.list_calls(program_id)
         if is_deletion:
             program.deletion_sent_at = min(program.deletion_sent_at, self._simulation.now)
             response = await self._client.fetch(Request("DELETE", path))
         else:
             program.finish_sent_at = min(program.finish_sent_at, self._simulation.now)
             response = await self._client.fetch(Request("POST", f"{path}/finish"))
-        can_be_absent = self.history.can_forget(self.history.list_calls(program_id))
+        can_be_absent = self.history.can_be_absent(calls, response)
         statuses = (200, 410, 404) if can_be_absent else (200, 410)
         assert response.status in statuses, f"P1: program {program_id}: {response}"
         if is_deletion or response.status != 200:

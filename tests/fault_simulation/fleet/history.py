@@ -66,7 +66,7 @@ class AgentHistory:
     """A request without a call ID had no reply, so an unknown program can hold the agent's text."""
 
     tenant_deleted_at: float = math.inf
-    has_retention: bool = False
+    retention_s: float | None = None
 
     @property
     def marker(self):
@@ -82,7 +82,14 @@ class AgentHistory:
     def can_forget(self, calls):
         """Return whether the tombstone of a program with only `calls` expires."""
         is_inferred = self.kind not in ("native", "explicit")
-        return self.has_retention and is_inferred and all(call.is_generated for call in calls)
+        return bool(self.retention_s) and is_inferred and all(call.is_generated for call in calls)
+
+    def can_be_absent(self, calls, response):
+        """Return whether that tombstone can have expired before `response` arrived."""
+        if not self.can_forget(calls):
+            return False
+        last_sent_at = max(call.first_sent_at for call in calls)
+        return last_sent_at + self.retention_s <= response.received_at
 
     def can_reuse(self, program_id):
         """Return whether a later program can have got the ID of an expired one."""

@@ -4,11 +4,13 @@ import json
 import math
 from collections import defaultdict
 from copy import deepcopy
+from unittest.mock import patch
 
 from msgspec.structs import replace
 
 from plas.launcher.models import ModelOptions, assign_models
 from plas.runtime.config import ModelSettings
+from plas.scheduler.core.lifecycle import Lifecycle
 from tests.fault_simulation.fleet.agents import Agent, build_program_path, submit_call
 from tests.fault_simulation.fleet.deployment import Deployment
 from tests.fault_simulation.fleet.history import Request
@@ -58,7 +60,8 @@ class ModelAgent(Agent):
             path = build_program_path(program_id)
             page = await self._client.fetch(Request("GET", f"{path}/results"))
             state = await self._client.fetch(Request("GET", path))
-            if state.status == 410 or (state.status == 404 and self.history.can_forget(calls)):
+            is_absent = state.status == 404 and self.history.can_be_absent(calls, state)
+            if state.status == 410 or is_absent:
                 program = self.history.get_program(program_id)
                 program.deletions.append(state.received_at)
                 program.confirmed_deletions.append((state.sent_at, state.received_at))
@@ -125,11 +128,20 @@ class ModelFleetScenario(FleetScenario):
         steps = [step for step in list(ROLLOUT_STEPS)[1:] if rng.random() < 0.7]
         times = sorted(rng.uniform(2, 0.8 * FAULT_DURATION_S) for _ in steps)
         self._step_times = dict(zip(steps, times, strict=True))
+        self._first_call_ids = set()
 
     def _run_under_faults(self):
         for step, due_at in self._step_times.items():
             self.simulation.call_at(due_at, self._apply_step, step)
-        super()._run_under_faults()
+        open_call = Lifecycle.open_call
+
+        def record_first_call(lifecycle, call):
+            if call.record.index == 1:
+                self._first_call_ids.add(call.record.call_id)
+            open_call(lifecycle, call)
+
+        with patch.object(Lifecycle, "open_call", record_first_call):
+            super()._run_under_faults()
 
     def _apply_step(self, step):
         self.counts[step] += 1
@@ -154,6 +166,8 @@ class ModelFleetScenario(FleetScenario):
             assert call.cancelled_at == math.inf or call.request.body["model"] == MAIN_ALIAS
             if (result := call.find_result()) is None:
                 continue
+            if call.call_id in self._first_call_ids and history.can_reuse(call.program_id):
+                alias_models.pop(call.program_id, None)  # They were those of an expired program.
             if call.request.body["model"] in SIDE_NAMES:
                 expected = {"small"}
             elif call.program_id in alias_models and result.received_at < retired_at:
