@@ -65,6 +65,13 @@ A spare call now counts its tenant's length-weighted mean output, and admission 
 | With expected outputs | 3.17 | 437 s | 145 |
 | Over `shared-cache-ssd`, prompts only | 185 | 744 s | 210 |
 | Over `shared-cache-ssd`, with expected outputs | 2.64 | 292 s | 141 |
+| `small-cache`, with expected outputs within 40% of the cache (chosen) | 2.50 | 110 s | 118 |
+
+Without that limit, built-in engines preempted the whole wave once it had outgrown its estimate, and completed none of it. With it, they complete 95.
+
+The same job in the interactive class gave the other tenants a p99 of 263, and got 204 of their 599 programs rejected, because the fluid queue
+learns of a call's service at its end. A limit on the expected outputs of a tenant's running calls gives 2.86 and no rejection. With the floods' condition
+of dominance it lapsed after the burst (195), and without the 40% it gave 136. It applies only to outputs far above the shard's mean, so a fleet of reasoning models keeps its whole cache.
 
 The mean starts high, because the first wave of long outputs is bound before any has ended. `max_tokens` alone would idle the fleet for clients that
 set none. On `rollouts` with 4 stock engines, the p99 stays at 2.5, and the batch's useful work goes from 1.15 to 1.13 engines.

@@ -162,7 +162,7 @@ def complete_batch_calls(fleet, call_count, output_tokens):
 
 
 @pytest.mark.parametrize(
-    ("call_count", "output_tokens", "expected_count"), [(0, 0, 5), (5, 30_000, 3), (400, 200, 40)]
+    ("call_count", "output_tokens", "expected_count"), [(0, 0, 3), (5, 30_000, 2), (400, 200, 40)]
 )
 def test_batch_calls_leave_cache_for_the_outputs_that_their_tenant_usually_has(
     call_count, output_tokens, expected_count

@@ -22,6 +22,9 @@ MIN_RETRY_QUEUE_LOAD = 0.02
 """The least limit for a retry, so that retries get the capacity that first requests leave."""
 MAX_EXCESS_QUEUE_LOAD = 0.04
 """The limit for the backlog of one tenant that is above its share."""
+MIN_QUEUED_COUNT = 2
+"""Young spare calls may queue up to what their recent throughput starts, and this many per engine.
+Without spare capacity, only those are promoted."""
 BACKLOG_PER_SERVICE = 0.3
 """The backlog that admitting programs adds, per second of their expected service."""
 LIGHT_FOREGROUND_LOAD = 0.25
@@ -74,8 +77,14 @@ class Admission:
             return Rejection("tenant_share", RETRY_AFTER_S)
         return Rejection("backlog", RETRY_AFTER_S)
 
-    def check_excess(self, tenant: Tenant, is_above_share: bool) -> Rejection | None:
+    def check_excess(
+        self, tenant: Tenant, is_above_share: bool, has_long_outputs: bool
+    ) -> Rejection | None:
         """Keep the backlog of a tenant above its share small, because promotions ignore shares."""
+        # The queue load counts one quantum of each output, but a real server runs all of it.
+        max_count = MIN_QUEUED_COUNT * self.total_speed + tenant.count_startable_calls()
+        if has_long_outputs and tenant.queued_young_count >= max_count:
+            return Rejection("tenant_share", RETRY_AFTER_S)
         is_excess = is_above_share or self._tenants.floods_others(tenant)
         if is_excess and self.compute_queue_load(tenant.waiting_us) > MAX_EXCESS_QUEUE_LOAD:
             return Rejection("tenant_share", RETRY_AFTER_S)

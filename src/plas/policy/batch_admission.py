@@ -6,20 +6,16 @@ that waits for admission costs nothing. A short queue suffices to keep the engin
 
 from collections import Counter
 
-from plas.policy.admission import MIN_QUEUE_LOAD, Admission
+from plas.policy.admission import MIN_QUEUE_LOAD, MIN_QUEUED_COUNT, Admission
 from plas.policy.interface import Rejection
 from plas.policy.slots import RETRY_AFTER_S, ActiveSlots
-from plas.policy.tenants import SHARE_S, Tenants
+from plas.policy.tenants import Tenant, Tenants
 
 MAX_QUEUE_LOAD = 0.05
 """The share of the engines' time that promotions of waiting batch calls may take. It falls to 0 as
 the interactive queue load rises to `MIN_QUEUE_LOAD`."""
 FREE_BACKLOG_RATIO = 4
 """A tenant's backlog may be this multiple of what is free, which leaves some to the next tenant."""
-MAX_QUEUE_WAIT_S = 60.0
-MIN_QUEUED_COUNT = 2
-"""First calls may queue up to what the recent batch throughput starts in that time, and this many
-per engine. Without spare capacity, only those are promoted."""
 
 
 class BatchAdmission:
@@ -39,9 +35,9 @@ class BatchAdmission:
         has_capacity = interactive.compute_queue_load(own_us) < FREE_BACKLOG_RATIO * free_load
         pending_count = self._pending_counts.total()
         queued_count = pending_count + sum(t.queued_young_count for t in tenants.values())
-        start_rate = sum(tenant.completed_count for tenant in tenants.values()) / SHARE_S
+        startable_count = sum(map(Tenant.count_startable_calls, tenants.values()))
         min_count = MIN_QUEUED_COUNT * max(self._slots.engine_count, 1)
-        has_capacity &= queued_count < min_count + MAX_QUEUE_WAIT_S * start_rate
+        has_capacity &= queued_count < min_count + startable_count
         if has_capacity and self._slots.has_batch_slot(name, pending_count):
             return None
         return Rejection("batch_capacity", RETRY_AFTER_S)

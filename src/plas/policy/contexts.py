@@ -77,7 +77,7 @@ class Binding(msgspec.Struct, gc=False):
     deadline_weight: float
     prefill_us: int
     output_tokens: int
-    """Its part of `EngineLoad.spare_output_tokens`."""
+    """Its expected output."""
     expires_at: float = 0.0
 
 
@@ -210,8 +210,9 @@ class ContextTracker:
         load.add_calls(1, priority_class)
         load.deadline_weight += deadline_weight
         load.add_tokens(tokens, priority_class)
-        output_tokens = predict_output_tokens(call) if priority_class in SPARE_CLASSES else 0
-        load.spare_output_tokens += output_tokens
+        output_tokens = predict_output_tokens(call)
+        state.tenant.bound_output_tokens += output_tokens
+        load.spare_output_tokens += output_tokens * (priority_class in SPARE_CLASSES)
         call.policy_state = Binding(
             load, tokens, priority_class, deadline_weight, prefill_us, output_tokens
         )
@@ -227,9 +228,9 @@ class ContextTracker:
         load = binding.load
         load.add_calls(-1, binding.priority_class)
         load.deadline_weight -= binding.deadline_weight
-        load.spare_output_tokens -= binding.output_tokens
-        if report is not None and report.outcome == "completed":
-            state.tenant.record_completion(call.record.output_tokens)
+        state.tenant.bound_output_tokens -= binding.output_tokens
+        if binding.priority_class in SPARE_CLASSES:
+            load.spare_output_tokens -= binding.output_tokens
         _extend_branch(state, call, load, report, now)
         if state.bound_count:
             load.add_tokens(-binding.tokens, binding.priority_class)

@@ -145,7 +145,10 @@ class PlasPolicy:
             self._admission.total_speed = self._predict_speed()
         rejection = self._slots.check_new_program(state, now)
         is_above_share = self._monitor.shares.is_above_share(state, is_young=False)
-        rejection = rejection or self._admission.check_excess(state, is_above_share)
+        has_long_outputs = self._monitor.shares.has_long_outputs(state)
+        rejection = rejection or self._admission.check_excess(
+            state, is_above_share, has_long_outputs
+        )
         rejection = rejection or self._admission.check_new_program(state, is_retry, now)
         if rejection is not None and not is_retry:
             self._monitor.demand.rejected_count += 1
@@ -259,6 +262,9 @@ class PlasPolicy:
             self._next_schedule_at = now
         if report is None or report.outcome != "completed":
             self._handle_incomplete_attempt(call, report, now)
+        else:
+            tenants = self._monitor.batch_tenants if state.is_batch else self._tenants
+            tenants.record_completion(state.tenant, call.record.output_tokens)
 
     def schedule(self, now: float) -> None:
         if now < self._next_schedule_at:
@@ -343,6 +349,8 @@ class PlasPolicy:
         self._promotions.costs.apply_shares(shares or [WHOLE_ENGINE])
         self._admission.total_speed = self._promotions.costs.total_speed
         self._monitor.shares.total_speed = self._promotions.costs.total_speed
+        cache_tokens = sum(load.fraction * load.spec.cache_tokens for load in self._pool.loads)
+        self._monitor.shares.cache_tokens = cache_tokens
 
     def _predict_speed(self) -> float:
         """Return the shard's speed once the hosts know its claim, which a burst can have raised."""

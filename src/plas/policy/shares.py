@@ -20,13 +20,18 @@ MIN_SHARE = 0.45
 MIN_QUEUED_COUNT = 64
 """It also has this share of all new programs or of all service, or this many young calls queued per
 engine. An overload by everybody would otherwise fall on the largest tenant alone."""
+MAX_OUTPUT_SHARE = 0.125
+LONG_OUTPUT_RATIO = 8
+"""If a tenant's outputs are this many times the shard's mean, those of its bound calls can take
+that share of the cache. The fluid queue learns of their service only when they end."""
 UPDATE_INTERVAL_S = 0.4
 
 
 class TenantShares:
     def __init__(self, tenants: Tenants) -> None:
         self.total_speed = 1.0
-        """The owner keeps this current."""
+        self.cache_tokens = 0.0
+        """The owner keeps both values current."""
         self._tenants = tenants
         self._backlogs_us: dict[Tenant, float] = {}
         self._claims: dict[float, Tenant] = {}
@@ -45,6 +50,8 @@ class TenantShares:
     def is_above_share(self, tenant: Tenant, is_young: bool) -> bool:
         """Return whether a call of `tenant` gets only the capacity that other tenants leave."""
         tenants = self._tenants
+        if self.has_long_outputs(tenant):
+            return True
         if not (self._claims or tenant.is_flooding):
             return False
         service_us, weight = tenant.compute_weighted_service_us(), tenant.settings.weight
@@ -62,6 +69,15 @@ class TenantShares:
                 if sum(conditions) >= 2:
                     return True
         return False
+
+    def has_long_outputs(self, tenant: Tenant) -> bool:
+        """Return whether the running outputs of `tenant` are about to displace other tenants."""
+        return (
+            tenant.bound_output_tokens > MAX_OUTPUT_SHARE * self.cache_tokens
+            and tenant.output_tokens > LONG_OUTPUT_RATIO * self._tenants.mean_output_tokens
+            and self._tenants.has_competition()
+            and tenant.program_count >= MIN_PROGRAM_COUNT
+        )
 
     def update(self, now: float) -> None:
         if now < self._drained_at + UPDATE_INTERVAL_S:

@@ -27,6 +27,8 @@ MAX_WATERMARK = 1.0
 CACHED_CONTEXT_WEIGHT = 12
 """A cached call can exceed `restore_watermark` by this multiple of its own share of the cache.
 Small contexts are thus paused first, and large ones seldom need a recompute."""
+MAX_OUTPUT_SHARE = 0.4
+"""Expected outputs take at most this share of the cache, because they can be twice as long."""
 STORE_HEADROOM = 0.2
 """Over a store, these calls stay this far below `restore_watermark`."""
 MAX_DEADLINE_WEIGHT = 0.25
@@ -131,6 +133,8 @@ class SparePlacement:
             return False
         if call_count == load.other_call_count:
             return True
+        if expects_others and load.spare_output_tokens * load.token_share > MAX_OUTPUT_SHARE:
+            return False
         tokens = load.context_tokens + load.spare_tokens + call.prompt_tokens
         tokens += load.spare_output_tokens + predict_output_tokens(call)
         max_step_s = self._get_step_ratio(priority_class) * load.overhead_s

@@ -26,6 +26,7 @@ CALL_WEIGHT = 1 / 16
 INITIAL_OUTPUT_TOKENS = 16_384.0
 OUTPUT_WINDOW_TOKENS = 16_384
 """A tenant's typical output starts at the first value, and follows this many recent tokens."""
+MAX_QUEUE_WAIT_S = 60.0
 MAX_WEIGHT_RATIO = 1e4
 """A limit on relative weights keeps an engine's levels within their ranges."""
 MAJORITY_SHARE = 1 / 3
@@ -63,6 +64,7 @@ class SavedTenant(msgspec.Struct, array_like=True):
     usage_us: float
     usage_count: float
     admitted_count: float
+    output_tokens: float = INITIAL_OUTPUT_TOKENS
 
 
 class Tenant(msgspec.Struct, gc=False, eq=False):
@@ -93,6 +95,8 @@ class Tenant(msgspec.Struct, gc=False, eq=False):
     queued_young_count: int = 0
     """The last three belong to `policy.shares`."""
     bound_tokens: int = 0
+    bound_output_tokens: int = 0
+    """The prompts and the expected outputs of its bound calls."""
     waiting_us: int = 0
     """The cost of promoting each of its queued calls once, and of prefilling its bound calls."""
     measured_waiting_us: int = 0
@@ -106,10 +110,9 @@ class Tenant(msgspec.Struct, gc=False, eq=False):
         if priority_class is FOREGROUND:
             self.load.foreground_us += service_us
 
-    def record_completion(self, output_tokens: int) -> None:
-        self.completed_count += 1
-        weight = -math.expm1(-output_tokens / OUTPUT_WINDOW_TOKENS)
-        self.output_tokens += weight * (output_tokens - self.output_tokens)
+    def count_startable_calls(self) -> float:
+        """Return how many calls its recent throughput starts within `MAX_QUEUE_WAIT_S`."""
+        return MAX_QUEUE_WAIT_S * self.completed_count / SHARE_S
 
     def compute_weighted_service_us(self) -> float:
         return self.recent_us / self.settings.weight
@@ -155,6 +158,8 @@ class Tenants:
         """The expected service of the programs that were admitted since the last `update`."""
         self.total_weight = 1.0
         """The sum of the weights of the tenants that had a program at the last `update`."""
+        self.mean_output_tokens = INITIAL_OUTPUT_TOKENS
+        """The moving average over all completed calls."""
         self.has_weights = False
         """Whether the tenants' weights differ."""
         self._active_count = 0
@@ -182,7 +187,11 @@ class Tenants:
         items = heapq.nlargest(MAX_SAVED_TENANTS, self.by_name.items(), lambda i: i[1].usage_us)
         return {
             name: SavedTenant(
-                tenant.load, tenant.usage_us, tenant.usage_count, tenant.admitted_count
+                tenant.load,
+                tenant.usage_us,
+                tenant.usage_count,
+                tenant.admitted_count,
+                tenant.output_tokens,
             )
             for name, tenant in items
         }
@@ -192,6 +201,7 @@ class Tenants:
             tenant = self.ensure_tenant(name)
             tenant.load, tenant.admitted_count = state.load, state.admitted_count
             tenant.usage_us, tenant.usage_count = state.usage_us, state.usage_count
+            tenant.output_tokens = state.output_tokens
             self._recent_count += state.admitted_count
 
     def record_admission(self, tenant: Tenant, is_retry: bool) -> None:
@@ -208,8 +218,17 @@ class Tenants:
         if tenant is self._heaviest:
             self.heaviest_load.pending_us += service_us
 
+    def record_completion(self, tenant: Tenant, output_tokens: int) -> None:
+        tenant.completed_count += 1
+        weight = -math.expm1(-output_tokens / OUTPUT_WINDOW_TOKENS)
+        tenant.output_tokens += weight * (output_tokens - tenant.output_tokens)
+        self.mean_output_tokens += CALL_WEIGHT / 2 * (output_tokens - self.mean_output_tokens)
+
     def floods_others(self, tenant: Tenant) -> bool:
-        return tenant.is_flooding and self._active_count > 1
+        return tenant.is_flooding and self.has_competition()
+
+    def has_competition(self) -> bool:
+        return self._active_count > 1
 
     def compute_share(self, tenant: Tenant) -> float:
         """Return the larger of its shares of the new programs and of the usage."""
