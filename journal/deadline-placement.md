@@ -8,6 +8,8 @@ On recorded Claude Code conversations and stock servers with a shared store, `pl
 Figures are short programs' p99 slowdown on 16 `shared-cache-ssd` engines at load 0.50, on tuning seeds. *C* is a step-level simulator
 over 12 periods, and *P* the product's over four. The code changed between rows, so compare within a row. One seed's p99 has a noise of about 0.15, and of 0.5 in an outage.
 
+The results on fresh seeds are in [policy-benchmarks](../docs/policy-benchmarks.md#stock-servers-with-a-shared-kv-store).
+
 ## Who sets the p99
 
 Almost all programs above 3 were turns of one call that take 0.07 to 0.25 s alone, on 70,000 to 120,000 tokens. A load from the store takes 0.2 to 0.35 s.
@@ -46,7 +48,7 @@ Claude Code needs a scale that covers nearly all service (P: 3.35 at a share of 
 | Count only the service of a program's first minute | Good on `swing`, but 3.7 and 4.3 in the outage. A small scale contains few old programs, so it grows slowly |
 | The same with 25 s | 2.6 and 3.0 in the outage, but 12.8 on `swing` at 0.68 (2 engines) |
 | Count only urgent service | 3.28 on `swing` at 0.62 (4 engines), against 2.84 without deadlines |
-| Start at 0.96, and fall as calls within the scale become late (kept) | 2.3 to 2.7 in the outage. From 0.9, it gave 2.62 on that `swing` |
+| Start at 0.96, and fall as calls within the scale become late (kept) | 2.3 to 2.7 in the outage, and 2.69 on that `swing` |
 
 ## What failed
 

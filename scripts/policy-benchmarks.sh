@@ -37,8 +37,12 @@ run_sweep tier swing --policies plas --seeds $three_seeds \
 if [ $# -gt 0 ]; then
   run_sweep recorded "$@" --policies plas --engine-presets small-cache tiered-cache
   sweep_store() { run_sweep store "$@" --no-finish --engine-presets shared-cache shared-cache-ssd; }
-  sweep_store "$@" --policies plas --stock-engines
+  sweep_store "$@" --policies plas --stock-engines --promotion-thresholds-s 60 450
   sweep_store "$@" --policies fcfs thunderagent
+  for swing in "$@"; do
+    plas simulate "$swing" --engines 16 --engine-preset shared-cache-ssd --stock-engines --no-finish \
+      --engine-failure 6600:1800:0.33 --score-from-s 6600 --score-until-s 8400
+  done
 fi
 
 plas workload generate swing --seed 2101 -o "$output/swing.jsonl"
