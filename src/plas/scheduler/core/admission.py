@@ -62,7 +62,7 @@ class Admission:
         self._prompt_cache = prompt_cache
 
     def select_program(self, program: Program, request: Submit) -> Program:
-        """Return the live program that `request` continues by its alias, or else `program`."""
+        """Return the live program that `request`, which has an alias, continues, or `program`."""
         if (target := self._find_alias_target(program, request)) is None:
             return program
         program.inherited_engines = target.last_engines
@@ -73,7 +73,7 @@ class Admission:
 
     def find_idle_program(self, program: Program, request: Submit) -> str:
         """Return the ID of the evicted program that `request` continues by its alias, or ""."""
-        target = self._find_alias_target(program, request)
+        target = self._find_alias_target(program, request) if request.alias else None
         if target is None or request.ignores_idle_program or not target.expects_calls:
             return ""
         key = target.program_key
@@ -81,7 +81,7 @@ class Admission:
         return split_program_key(key)[1] if is_idle and _can_join(program, request, key) else ""
 
     def _find_alias_target(self, program: Program, request: Submit) -> AliasTarget | None:
-        if program.call_count or request.parent or not request.alias:
+        if program.call_count or request.parent:
             return None
         return self._aliases.find(request.tenant, request.alias)
 
@@ -110,7 +110,8 @@ class Admission:
             program.is_inferred or not program.call_count
         )
         program.retains_prompts |= request.retains_prompt
-        model_selection.bind_alias(program, request.model_name, pool.model)
+        if request.model_name:
+            model_selection.bind_alias(program, request.model_name, pool.model)
         program.call_count += 1
         pool.counters.calls_admitted += 1
         self._programs.mark_active(program, now)
@@ -128,9 +129,13 @@ class Admission:
             self._prompt_cache.add_content(call, request.content)
         self._lifecycle.open_call(call)
         self._waiters.add_call_waiter(call, waiter, now)
-        if not call.blocker_count:
+        if call.blocker_count:
+            return
+        if call.prompt and call.record.cancel_reason is None:  # `_build_call` has checked it.
+            pool.runnable_calls.enqueue_call(call, now)
+        else:
             self._lifecycle.start_calls([call], now)
-            self._programs.retire_if_done(program, now)  # The call can already be cancelled.
+            self._programs.retire_if_done(program, now)
 
     def record_resubmission(
         self, program: Program, request: Submit, call: OpenCall | CallSummary, now: float

@@ -81,7 +81,8 @@ class Lifecycle:
         program.open_calls[record.call_id] = call
         call.member.open_call_count += 1
         record.cancel_reason = record.cancel_reason or pool.cancel_reason
-        program.pending_bytes += record.measure_parameters()
+        call.parameter_bytes = record.measure_parameters()
+        program.pending_bytes += call.parameter_bytes
         if record.digest:
             self._programs.call_index.add_calls(program, [record.digest])
         for dependency_id in record.depends_on:
@@ -319,7 +320,7 @@ class Lifecycle:
         del program.open_calls[record.call_id]
         call.member.open_call_count -= 1
         pool.tenant_limits.count_runnable_calls(call.member, -1)
-        program.pending_bytes -= record.measure_parameters()
+        program.pending_bytes -= call.parameter_bytes
         self._commits.add_result(program, summary, result)
         self._programs.mark_active(program, now)
         _count_result(pool.counters, result)

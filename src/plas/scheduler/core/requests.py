@@ -86,7 +86,7 @@ class RequestHandler:
                 message = f"program {request.program_id!r} has no admitted call"
                 message += self._statistics.describe_rejections(program, now)
                 raise RequestError("program_not_found", message)
-            if isinstance(request, calls.GetCall | calls.CancelCall | calls.GetPrompt):
+            if isinstance(request, (calls.GetCall, calls.CancelCall, calls.GetPrompt)):
                 request = resolve_call_ids(self._pools, program, request)
             self._handlers[request_type](peer, request, program, now)
         except RequestError as error:
@@ -113,7 +113,7 @@ class RequestHandler:
         waiter = Waiter(peer, request.request_id, request.wait)
         if _collides_with_explicit_program(program, request):
             raise RequestError("program_finished", "another client has named this program")
-        target = self._admission.select_program(program, request)
+        target = self._admission.select_program(program, request) if request.alias else program
         submitted, request = request, resolve_call_ids(self._pools, target, request)
         if _has_namesake_call(target, request):
             if target is program:

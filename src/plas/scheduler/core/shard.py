@@ -340,7 +340,7 @@ class Shard:
         table = self.pools.table
         if (
             table
-            and isinstance(request, Submit | CountTokens)
+            and isinstance(request, (Submit, CountTokens))
             and request.table_version > table.version
         ):
             # The gateway resends it after a pause, in which it forwards its table.

@@ -199,6 +199,8 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     """How many of `prompt_tokens` come from an earlier call of the program."""
     stored: StoredContext | None = None
     """What the policy knows of the prompt's earlier uses. With None, only the parent counts."""
+    parameter_bytes: int = 0
+    """Its part of `Program.pending_bytes`."""
     parent_text_bytes: int = 0
     """The size of the stored input of its ancestors."""
     runnable_at: float = 0.0

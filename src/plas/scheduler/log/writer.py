@@ -231,10 +231,11 @@ class LogWriter:
     def _move_prompts_out_of_log(self, program: Program, max_bytes: int) -> int:
         """Archive or drop the prompts before the next `log_start`. Return the archived size."""
         end_number, locations = self._compaction.next_log_start, program.logged_prompts
+        if not locations or PACKED_LOCATION.unpack_from(locations)[0] >= end_number:
+            return 0
         if program.retains_prompts or program.open_calls:
             return self._archive_prompts(program, end_number, max_bytes)
-        if locations and PACKED_LOCATION.unpack_from(locations)[0] < end_number:
-            self._drop_prompts(program)
+        self._drop_prompts(program)
         return 0
 
     def _drop_prompts(self, program: Program) -> None:
@@ -339,9 +340,11 @@ def _mark_logged(call: OpenCall) -> CallUpdate:
 
 
 def _build_full_record(program: Program) -> ProgramRecord:
+    records = []
     for call in program.open_calls.values():
         _mark_logged(call)
-    return _build_record(program, [call.record for call in program.open_calls.values()])
+        records.append(call.record)
+    return _build_record(program, records)
 
 
 def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
@@ -364,7 +367,7 @@ def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
         program.is_inferred,
         program.has_ended,
         program.session_alias,
-        abandonments=list(program.abandonments.values()),
+        abandonments=list(program.abandonments.values()) if program.abandonments else [],
         claimants=program.claimants,
         active_uptime_s=program.active_uptime_s,
         members=[

@@ -84,7 +84,8 @@ class Attempts:
     ) -> None:
         program, record = call.program, call.record
         link = self._hosts.by_incarnation[engine.incarnation]
-        call.end_phase(now)
+        if now > record.admitted_at:
+            call.end_phase(now)
         call.phase = CallPhase.BOUND
         record.attempt_count += 1
         attempt_id = self._hosts.allocate_attempt_id()

@@ -79,7 +79,8 @@ class RunnableCalls:
             self.isolated_calls.pop(call, None)
             self.suspended_calls[call] = None
             return
-        if is_isolated := needs_isolation(call, self._promotion_threshold_s, now):
+        is_isolated = call.loss_count and needs_isolation(call, self._promotion_threshold_s, now)
+        if is_isolated:
             self.isolated_calls[call] = None
         elif call.loss_count >= ISOLATION_LOSS_COUNT:
             self.isolated_calls.pop(call, None)

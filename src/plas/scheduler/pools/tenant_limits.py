@@ -56,7 +56,8 @@ class TenantLimits:
     def count_runnable_calls(self, member: PoolMember, change: int) -> None:
         """Add `change` to `member.runnable_count`."""
         member.runnable_count += change
-        members = self.active_programs.setdefault(member.tenant, set())
+        if (members := self.active_programs.get(member.tenant)) is None:
+            members = self.active_programs[member.tenant] = set()
         if member.runnable_count:
             members.add(member)
         else:
@@ -66,6 +67,8 @@ class TenantLimits:
 
     def add_call(self, tenant: str, result: Call, now: float) -> None:
         """Count a call that has ended, unless no engine can have worked on it."""
+        if tenant not in self._tokens_per_s:
+            return
         was_aborted = result.attempt_count and result.status != "failed"
         if result.status == "completed" or result.output_tokens or was_aborted:
             self.add_tokens(tenant, result.prompt_tokens + result.output_tokens, now)
