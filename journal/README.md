@@ -55,6 +55,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [stock-engines](stock-engines.md): scheduling in front of a stock server.
 - [server-answers](server-answers.md): returning the server's own answer.
 - [server-estimates](server-estimates.md): measuring a server's speed and slots.
+- [learned-tiers](learned-tiers.md): measuring a server's tiers and a shared store from its responses.
 - [server-health](server-health.md): whether the request or the server caused a failure.
 - [suspicion](suspicion.md): a suspected server keeps its open requests.
 - [server-discovery](server-discovery.md): finding servers by DNS or by a label selector.

@@ -61,4 +61,4 @@ A `slowdown_target` of 4 was a little better at both loads, and was not repeated
 On `shared-cache` at 0.25, a budget of 2,048 made `fcfs` worse (4.31 against 3.03).
 
 **The adapter doubles the p99 of every policy at 0.25.** Its cause is not isolated. It paces prefills by its own model of one server's cache, so
-it probably takes a load from the store for a cold prefill.
+it probably takes a load from the store for a cold prefill. More seeds [refuted both claims](learned-tiers.md).
