@@ -3,7 +3,7 @@
 import pytest
 
 from plas.engine.adapter.conversation import AssembledPrompt
-from plas.engine.host.prompt_cache import PromptCache
+from plas.engine.adapter.enrolment import Enrolment
 from tests.fault_simulation.fleet.servers import ServerFleetScenario
 
 
@@ -16,7 +16,14 @@ def test_promises_hold_on_servers_under_seeded_faults():
 
 
 def omit_the_history(monkeypatch):
-    monkeypatch.setattr(PromptCache, "find_base", lambda *_: AssembledPrompt(is_vllm=True))
+    """A repeated attempt keeps its base: without new parts, the server would just answer 400."""
+    receive_parts = Enrolment._receive_parts
+
+    async def receive_only_new_parts(enrolment, dispatch):
+        base, parts = await receive_parts(enrolment, dispatch)
+        return AssembledPrompt(base.is_vllm) if parts else base, parts
+
+    monkeypatch.setattr(Enrolment, "_receive_parts", receive_only_new_parts)
 
 
 def test_server_simulation_catches_a_partial_prompt(monkeypatch):
