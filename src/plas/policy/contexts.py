@@ -156,8 +156,7 @@ class ContextTracker:
         self.deactivate(state)
         return self._successors.abandon_contexts(state) if program.has_ended else state.loads
 
-    def find_cached_engine(self, call: OpenCall) -> EngineLoad | None:
-        state = get_program_state(call.member)
+    def find_cached_engine(self, call: OpenCall, state: ProgramState) -> EngineLoad | None:
         if state.last_load is None:
             # The program is a successor, has been idle, or was served by the shard's last owner.
             return self._pool.by_name.get(call.member.last_engine)
@@ -217,9 +216,10 @@ class ContextTracker:
             load, tokens, priority_class, deadline_weight, prefill_us, output_tokens
         )
 
-    def release_call(self, call: OpenCall, report: Finished | None, now: float) -> EngineLoad:
+    def release_call(
+        self, call: OpenCall, state: ProgramState, report: Finished | None, now: float
+    ) -> EngineLoad:
         """Unbind `call`. The context of a program's last call stays active for `idle_grace_s`."""
-        state = get_program_state(call.member)
         binding = get_binding(call)
         call.policy_state = None
         state.bound_count -= 1

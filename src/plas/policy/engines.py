@@ -131,7 +131,7 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
         return self.call_count - self.other_call_count
 
     def excludes_call(self, call: OpenCall) -> bool:
-        return is_call_excluded(call, self.excluded_tenants)
+        return bool(self.excluded_tenants) and is_call_excluded(call, self.excluded_tenants)
 
     def compute_recompute_s(self, token_count: int) -> float:
         return self.spec.cost_model.compute_prefill_ps(0, token_count) / PS_PER_S

@@ -5,7 +5,7 @@ import math
 import msgspec
 
 from plas.policy.admission import Admission
-from plas.policy.contexts import ProgramState, get_program_state
+from plas.policy.contexts import ProgramState
 from plas.policy.demand import DemandAverages, DemandEstimator
 from plas.policy.parameters import PlasParameters
 from plas.policy.priority import HISTORY_S, SavedScale, ServiceScale, update_relaxation
@@ -55,6 +55,7 @@ class LoadMonitor:
         self.scale = ServiceScale()
         self._minority_scale = ServiceScale()
         """It omits the programs of a majority, which would make all others look long."""
+        self._minority_scale_us = math.inf
         self.admission = Admission(parameters.max_queue_load, drain_time_s, self.tenants)
         self.demand = DemandEstimator()
         self.next_measure_at = self._next_scale_at = -math.inf
@@ -72,21 +73,19 @@ class LoadMonitor:
         self.slowdown_target = parameters.compute_slowdown_target(self._relaxation)
 
     def get_scale_us(self, state: ProgramState) -> float:
-        scale_us, minority_us = self.scale.scale_us, self._minority_scale.scale_us
-        is_larger = scale_us < minority_us < math.inf
-        return minority_us if is_larger and not state.is_in_majority else scale_us
+        return self.scale.scale_us if state.is_in_majority else self._minority_scale_us
 
-    def is_young(self, call: OpenCall) -> bool:
+    def is_young(self, call: OpenCall, state: ProgramState) -> bool:
         """Return whether `call` is within the service scale, and cannot be deferred."""
         is_deferrable = self._has_store and _compute_alone_s(call) > DEFERRABLE_AGE_S
-        return not is_deferrable and self._is_within_scale(get_program_state(call.member))
+        return not is_deferrable and self._is_within_scale(state)
 
     def _is_within_scale(self, state: ProgramState) -> bool:
         """A batch program has no service scale, and is young until its first service."""
         if state.is_batch:
             return not state.counted_total_us
-        weight = max(state.tenant.relative_weight, 1.0)
-        return state.counted_total_us <= weight * self.get_scale_us(state)
+        total_us, scale_us = state.counted_total_us, self.get_scale_us(state)
+        return total_us <= scale_us or total_us <= state.tenant.relative_weight * scale_us
 
     def count_service(
         self, call: OpenCall, state: ProgramState, priority_class: PriorityClass
@@ -99,10 +98,11 @@ class LoadMonitor:
             self.scale.add_service(state.counted_total_us, total_us, new_us)
             if not state.is_in_majority:
                 self._minority_scale.add_service(state.counted_total_us, total_us, new_us)
-            if self.is_young(call):
-                self.shares.add_young_service(tenant, new_us - tenant.call_us)
             if self._is_within_scale(state):
-                allowed_s = (self.slowdown_target - 1) * _compute_alone_s(call)
+                alone_s = _compute_alone_s(call)
+                if not self._has_store or alone_s <= DEFERRABLE_AGE_S:
+                    self.shares.add_young_service(tenant, new_us - tenant.call_us)
+                allowed_s = (self.slowdown_target - 1) * alone_s
                 self._call_count += 1
                 self._late_count += 0 < allowed_s < call.program.delay_s
         tenant.add_service(new_us, priority_class)
@@ -130,7 +130,12 @@ class LoadMonitor:
         share = self._update_foreground_share(decay)
         self.scale.update(share, decay)
         self._minority_scale.update(share, decay)
+        self._select_minority_scale()
         return decay
+
+    def _select_minority_scale(self) -> None:
+        scale_us, minority_us = self.scale.scale_us, self._minority_scale.scale_us
+        self._minority_scale_us = minority_us if scale_us < minority_us < math.inf else scale_us
 
     def _update_foreground_share(self, decay: float) -> float:
         """A store makes deferral cheap, so the scale covers all that engines can hold on target."""
@@ -162,6 +167,7 @@ class LoadMonitor:
             self.scale.restore_state(saved.scale)
         if saved.minority_scale is not None:
             self._minority_scale.restore_state(saved.minority_scale)
+        self._select_minority_scale()
         self.tenants.restore_state(saved.tenants)
         self._relaxation = saved.relaxation
         self.admission.peak_foreground_rate = saved.peak_foreground_rate

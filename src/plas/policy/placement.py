@@ -1,7 +1,9 @@
 """Where a runnable call goes, and whether it must wait in the shard's queue instead."""
 
 import math
-from typing import ClassVar, NamedTuple
+from typing import ClassVar
+
+import msgspec
 
 from plas.policy.batching import RESERVED_CACHE_SHARE, SHORT_PREFILL_TOKENS, SLACK_HORIZON_STEPS
 from plas.policy.contexts import Branch, get_program_state
@@ -52,7 +54,7 @@ def _rank_for_promotion(load: EngineLoad) -> tuple[bool, bool, float]:
     )
 
 
-class BoundCosts(NamedTuple):
+class BoundCosts(msgspec.Struct, gc=False):
     """What a bound call counts for in its engine's load."""
 
     priority_class: PriorityClass
@@ -176,7 +178,7 @@ class Placement:
     def record_release(
         self, call: OpenCall, load: EngineLoad, parent: Branch | None, now: float
     ) -> None:
-        """The attempt of `call` has ended. `parent` is the branch that it has extended."""
+        """With `has_store`, the attempt of `call` has ended. It has extended the `parent`."""
 
     def count_stored_tokens(self, call: OpenCall, now: float) -> int:
         """Return the prompt tokens that the promotion of `call` would not recompute."""

@@ -32,7 +32,7 @@ from plas.policy.promotion import (
     estimate_overflow_us,
     estimate_promotion_us,
 )
-from plas.policy.slots import ActiveSlots, count_slots
+from plas.policy.slots import SLOT_TOKENS, ActiveSlots, count_slots
 from plas.policy.spare_placement import SparePlacement
 from plas.policy.store_model import find_shared_tiers
 from plas.policy.tiers import TieredPlacement
@@ -198,11 +198,12 @@ class PlasPolicy:
         is_restart = len(call.record.depends_on) > 1 or not call.parent_tokens
         if is_restart and state.branches and member.open_call_count == 1:
             self._release_contexts(member, self._contexts.abandon_contexts(state), call.prompt)
-        if not state.is_batch and self._monitor.is_young(call):
+        is_young = self._monitor.is_young(call, state)
+        if is_young and not state.is_batch:
             self._monitor.shares.add_young_service(state.tenant, state.tenant.call_us)
-        priority = self._compute_priority(call, now)
+        priority = self._compute_priority(call, state, is_young, now)
         priority_class = priority.get_class()
-        load = cached = self._contexts.find_cached_engine(call)
+        load = cached = self._contexts.find_cached_engine(call, state)
         if has_timed_out := call is self._timed_out_call:
             load = self._timed_out_call = None
         elif priority_class in SPARE_CLASSES:
@@ -222,9 +223,9 @@ class PlasPolicy:
         key = self._placement.compute_queue_key(call, priority, now)
         if priority_class in SPARE_CLASSES:
             # A young program goes on while its context is cached, as it would in the foreground.
-            is_cached = cached and priority_class is EXCESS and self._monitor.is_young(call)
+            is_cached = cached and priority_class is EXCESS and is_young
             key = -math.inf if is_cached else call.program.attained_service_us
-        self._queue_call(call, priority_class, key, now)
+        self._queue_call(call, priority_class, key, is_young, now)
         if has_timed_out:
             self._queue.require_promotion(call)
         elif cached is not None and priority_class is BACKGROUND and state.call_count == 1:
@@ -232,8 +233,9 @@ class PlasPolicy:
             self._release_contexts(member, [cached], frees_host=False)
 
     def adopt_call(self, call: OpenCall, engine: EngineHandle, now: float) -> None:
-        self._add_call(call)
-        priority_class = self._compute_priority(call, now).get_class()
+        state = self._add_call(call)
+        is_young = self._monitor.is_young(call, state)
+        priority_class = self._compute_priority(call, state, is_young, now).get_class()
         self._contexts.bind_call(call, self._pool.get_load(engine), priority_class)
 
     def release_call(
@@ -250,12 +252,13 @@ class PlasPolicy:
             state.next_promotion_at = min(state.next_promotion_at, now)
             return
         self._monitor.count_service(call, state, get_binding(call).priority_class)
-        if report is not None and report.prefill_tokens:
+        if report is not None and report.cached_tokens < call.parent_tokens:
             self._discount_recompute(call, engine, report)
-        parent = state.find_branch(call)
-        load = self._contexts.release_call(call, report, now)
-        self._placement.record_release(call, load, parent, now)
-        if has_store := self._placement.has_store:
+        has_store = self._placement.has_store
+        parent = state.find_branch(call) if has_store else None
+        load = self._contexts.release_call(call, state, report, now)
+        if has_store:
+            self._placement.record_release(call, load, parent, now)
             self._contexts.expire_idle(now)
         had_no_slot = load.call_count + load.spare_call_count + 1 >= load.slot_count
         if had_no_slot or (has_store and self._queue.call_count):
@@ -377,16 +380,18 @@ class PlasPolicy:
         if not state.call_count:
             self._slots.add_program(call.member.tenant, state.max_slot_count, state.is_batch)
         state.call_count += 1
-        self._raise_slots(call.member, count_slots(call.prompt_tokens + call.record.output_tokens))
+        if (token_count := call.prompt_tokens + call.record.output_tokens) > SLOT_TOKENS:
+            self._raise_slots(call.member, count_slots(token_count))
         self._pool.count_call(call, 1)
         return state
 
-    def _compute_priority(self, call: OpenCall, now: float) -> Priority:
-        monitor, state = self._monitor, get_program_state(call.member)
-        weight = state.tenant.relative_weight
+    def _compute_priority(
+        self, call: OpenCall, state: ProgramState, is_young: bool, now: float
+    ) -> Priority:
+        monitor, weight = self._monitor, state.tenant.relative_weight
         if state.is_batch:
             return self._spare_placement.build_priority(BATCH, weight)
-        if monitor.shares.is_above_share(state.tenant, monitor.is_young(call)):
+        if monitor.shares.is_above_share(state.tenant, is_young):
             return self._spare_placement.build_priority(EXCESS, weight)
         target, scale_us = monitor.slowdown_target, monitor.get_scale_us(state)
         if self._placement.has_store:  # All calls are then ordered by deadline.
@@ -396,7 +401,8 @@ class PlasPolicy:
 
     def _update_priority(self, call: OpenCall, queued_class: PriorityClass, now: float) -> Priority:
         """Return the priority of a queued call. A background call stays out of the foreground."""
-        priority = self._compute_priority(call, now)
+        state = get_program_state(call.member)
+        priority = self._compute_priority(call, state, self._monitor.is_young(call, state), now)
         if queued_class is BACKGROUND and priority.get_class() is FOREGROUND:
             return Priority(weight=priority.weight)
         return priority
@@ -443,14 +449,13 @@ class PlasPolicy:
                 self._dispatcher.send_command(load.handle, command)
 
     def _queue_call(
-        self, call: OpenCall, priority_class: PriorityClass, key: float, now: float
+        self, call: OpenCall, priority_class: PriorityClass, key: float, is_young: bool, now: float
     ) -> None:
         spec = load.spec if (load := self._pool.least_loaded) else ASSUMED_SPEC
         # The siblings of a fan-out share one recompute of their parent's context.
         shared_tokens = call.parent_tokens if call.member.scheduled_count > 1 else 0
         shared_tokens = max(shared_tokens, self._placement.count_stored_tokens(call, now))
         cost_us = estimate_promotion_us(spec, call.prompt_tokens, shared_tokens)
-        is_young = self._monitor.is_young(call)
         self._queue.add_call(call, priority_class, int(cost_us), key, is_young)
 
     def _serve_promotions(self, now: float) -> None:
@@ -461,11 +466,12 @@ class PlasPolicy:
         free_before = now + DISPATCH_WINDOW_S
         while promotions and any(load.promotions_end_at < free_before for load in self._pool.loads):
             call, cost_s = promotions.select_call(now)
-            cached = self._contexts.find_cached_engine(call)
+            state = get_program_state(call.member)
+            cached = self._contexts.find_cached_engine(call, state)
             load = self._placement.select_for_promotion(call, cached, free_before)
             reserved_s = cost_s / (load.spec.speed * load.fraction)
             load.promotions_end_at = max(load.promotions_end_at, now) + reserved_s
-            get_program_state(call.member).promoted_at = now
+            state.promoted_at = now
             entry = self._queue.remove_call(call)
             priority = self._update_priority(call, entry.priority_class, now)
             overdue_in_s = max(call.wait_started_at + self._overdue_wait_s - now, 0.0)
@@ -484,13 +490,13 @@ class PlasPolicy:
                 # Its siblings have added service, or its tenant has begun to flood.
                 self._queue.move_call(call, new_class, call.program.attained_service_us)
                 continue
-            cached = self._contexts.find_cached_engine(call)
+            state = get_program_state(call.member)
+            cached = self._contexts.find_cached_engine(call, state)
             if new_class in SPARE_CLASSES:
                 load = self._spare_placement.select_engine(call, cached, new_class)
             else:
                 load = self._placement.select_engine(call, cached, priority, now)
-            is_flooding = get_program_state(call.member).tenant.is_flooding
-            if load is None and new_class is not priority_class and not is_flooding:
+            if load is None and new_class is not priority_class and not state.tenant.is_flooding:
                 # Its tenant is within its share again.
                 key = self._placement.compute_queue_key(call, priority, now)
                 self._queue.move_call(call, new_class, key)
@@ -521,5 +527,7 @@ class PlasPolicy:
         now: float,
     ) -> None:
         costs = self._placement.record_binding(call, load, cached, priority, now)
-        self._contexts.bind_call(call, load, *costs)
+        self._contexts.bind_call(
+            call, load, costs.priority_class, costs.deadline_weight, costs.prefill_us
+        )
         self._dispatcher.start_attempt(call, load.handle, now, costs.prefill_us, priority)

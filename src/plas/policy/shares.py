@@ -42,9 +42,10 @@ class TenantShares:
     def add_young_service(self, tenant: Tenant, service_us: float) -> None:
         """Add an arriving call's expected service, or the error of that estimate at its end."""
         # One long call ends with all of its service at once, and is no flood.
-        backlog_us = self._backlogs_us.get(tenant, 0.0) + min(service_us, self._get_burst_us() / 2)
+        burst_us = self._get_burst_us()
+        backlog_us = self._backlogs_us.get(tenant, 0.0) + min(service_us, burst_us / 2)
         self._backlogs_us[tenant] = backlog_us
-        if backlog_us > self._get_burst_us() and self._is_dominant(tenant):
+        if backlog_us > burst_us and self._is_dominant(tenant):
             tenant.is_flooding = True
 
     def is_above_share(self, tenant: Tenant, is_young: bool) -> bool:

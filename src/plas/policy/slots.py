@@ -74,7 +74,7 @@ class ActiveSlots:
         return self._limits.active_programs_per_engine
 
     def get_limit(self) -> float:
-        return self.get_engine_limit() * (self.engine_count or 1)
+        return self._limits.active_programs_per_engine * (self.engine_count or 1)
 
     def get_max_programs(self) -> float:
         """Return the most programs with an open call. A loss of engines can leave too many."""

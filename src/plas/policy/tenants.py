@@ -4,6 +4,7 @@ import heapq
 import math
 from collections.abc import Mapping
 from copy import copy
+from operator import attrgetter
 
 import msgspec
 
@@ -293,13 +294,13 @@ class Tenants:
                 self.total = self.total.add(load)
             else:
                 del self.by_name[name]
-        self.admitted_count = sum(tenant.admitted_count for tenant in tenants)
+        self.admitted_count = sum(map(attrgetter("admitted_count"), tenants))
         self._heaviest = heaviest = max(tenants, key=Tenant.compute_weighted_usage, default=None)
         self._max_usage = heaviest.compute_weighted_usage() if heaviest else 0.0
         self.heaviest_load = copy(heaviest.load) if heaviest else TenantLoad()
         usage_sum = sum(t.admitted_count * t.compute_weighted_usage() for t in tenants)
         self.mean_usage = usage_sum / (self.admitted_count or 1)
-        self._usage_count = sum(tenant.usage_count for tenant in tenants)
+        self._usage_count = sum(map(attrgetter("usage_count"), tenants))
         self._compare_weights()
 
     def _compare_weights(self) -> None:
@@ -308,7 +309,7 @@ class Tenants:
         min_count = math.exp(-USAGE_S / RECENT_S)
         self._active_count = sum(t.program_count + t.admitted_count > min_count for t in tenants)
         self.has_weights = len({tenant.settings.weight for tenant in tenants}) > 1
-        usage_us = sum(tenant.usage_us for tenant in tenants)
+        usage_us = sum(map(attrgetter("usage_us"), tenants))
         weighted_us = sum(tenant.usage_us * tenant.settings.weight for tenant in tenants)
         for tenant in tenants:
             tenant.usage_share = tenant.usage_us / (usage_us or 1)
