@@ -90,6 +90,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [volatile-prompts](volatile-prompts.md): prompts that are not stored.
 - [wakeup-pacing](wakeup-pacing.md): pacing the event loop's wakeups.
 - [call-path-cost](call-path-cost.md): the CPU cost of the fixes in 0.4.0.
+- [shard-cost](shard-cost.md): a scheduler's work per call, and its behaviour past saturation.
 - [scale-out](scale-out.md): runs on many machines.
 
 ## Operations

@@ -56,7 +56,7 @@ A scheduler behind a slow link kept its shards, because its heartbeats still arr
 publishes the median of its last five round trips to the store, less its own CPU time in them. It is slow
 above both 100 ms and eight times the fastest scheduler's. The ratio keeps a slow store from causing a
 failover. Leaving out CPU time keeps a busy scheduler from handing its overload to a peer, which would
-then hand it back.
+then hand it back. That missed waits for a core: see [shard-cost](shard-cost.md).
 
 ## Measurements
 

@@ -49,7 +49,7 @@ plas bench --store postgres --rate 20000 --programs 40000 --engines 400 --schedu
 | 33638af4 | 11,319; 12,953; 14,977 | 11.1; 9.0; 7.0 | 71; 70; 9 | 35.5; 35.6; 35.2 | 250; 232; 210 | 574; 515; 371 | 3.5; 3.2; 1.5 |
 
 The first two runs of the second row have a defect that 0.4.0 did not show: some calls waited for 70 s. Overloads of three and four schedulers on eight cores, one with a takeover, did not reproduce it.
-Only those two runs had time in the policy's queue, and their gateways took more CPU too. An untested guess is a shard with too few engines, whose calls were resent after `shard_at_capacity`.
+Only those two runs had time in the policy's queue, and their gateways took more CPU too. [shard-cost](shard-cost.md) has the probable causes.
 
 ## Scheduler CPU
 
