@@ -33,7 +33,7 @@ Small changes were therefore compared inside one process, alternating by server,
 | No probe per result | One connection per call, about 4% of the host. It was not timed singly |
 
 On an idle EPYC, alternating with sglang-router, the result was 6.4 to 7.0 ms per call against 8.9 to 10.4
-([the runs](../docs/performance.md#streams-on-real-servers)). The ratio of 0.69 to 0.76 misses both 0.5 and 0.65. The host takes 2.7 to 3.0 ms, the gateway 2.2,
+([later work](stream-cost.md)). The ratio of 0.69 to 0.76 misses both 0.5 and 0.65. The host takes 2.7 to 3.0 ms, the gateway 2.2,
 the scheduler 1.2 to 1.5 and the store 0.3. Responses, on the shared machine, took 0.5 ms more than chat in the gateway.
 
 Reads and previews are now about 2.6 ms of that. The rest is work per call, spread over hundreds of functions that each run cold.
@@ -47,7 +47,7 @@ Only larger batches make it cheaper: one busy host gave 0.63, but a p99 of 745 m
 | A pattern with all literal bytes | 5.0 µs against 3.6, and one pattern per form of ID |
 | `recv_into` a shared buffer, or `readv` | No gain; up to 9% slower |
 | Rendering a whole batch before its writes | 14.7 against 14.6 µs per preview |
-| Writing from the template straight to the transport | 12.5 against 14.6 µs, but it bypasses the limit on unsent bytes |
+| Writing from the template straight to the transport | 12.5 against 14.6 µs, but it bypasses the limit on unsent bytes. It was [later adopted](stream-cost.md) for idle transports |
 | Huge pages for Python's own arenas, by `MADV_COLLAPSE` | 6% of a read |
 | Sleeping until the next tick, so that a host starts and ends calls in batches | 7% of the host, but a dispatch and then its connection each wait for a tick |
 
