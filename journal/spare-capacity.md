@@ -102,3 +102,23 @@ Two tenants with weights 3 and 1 each offer a load of 0.9. Figures are service r
 
 Promotions ignore weights, so a deep backlog gave the light tenant a third of the engines. Calls that were stuck in an engine had counted as
 service for as long as they were bound. Recomputes do not count either: with them, the ratio of useful work was 2.6 for large contexts.
+
+## Fresh seeds
+
+These runs have 16 engines unless stated, and precede the rules for long outputs. Afterwards the tuning run gave 2.66 and 133 s, against 2.68 and 131 s.
+
+| `rollouts` at 0.60, seeds 201 to 203 | Short p99 | Batch mean, s |
+|---|---|---|
+| 0.4.0, built-in | 3.84, 3.96, 3.93 | 89, 103, 87 |
+| Built-in | 2.65, 2.66, 2.66 | 126, 164, 127 |
+| 0.4.0, stock | 4.28, 4.39, 4.37 | 87, 98, 84 |
+| Stock | 2.49, 2.50, 2.48 | 274, 419, 191 |
+
+Stock servers are far from 1.25 times. Their recomputes leave almost no spare capacity at this load, and 13 to 44% of the batch programs are
+rejected at least once. Steps of 2.93 took evaluations from 80 to 70 s at a p99 of 2.58 in the tuning run, and were not tried on other traffic.
+
+On a built-in engine, preempted calls with outputs of 24,000 tokens kept their outputs in the cache, and blocked each other and background calls:
+none of 110 ended in 1,400 s. Dropping those outputs for any earlier rank, and running the longest first, gave 133 completions.
+
+Live, the 400 workers completed 714 and 722 calls in 130 s beside the sessions, whose first tokens had a p99 of 2.0 and 1.0 s. Alone they completed 738 twice,
+and 807 and 846 on 0.4.0. Calls end in waves of about 250, so these counts depend on the window's phase. The difference alone is unexplained.
