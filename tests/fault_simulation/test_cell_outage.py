@@ -344,6 +344,10 @@ def test_diverted_program_is_found_in_a_moving_slot_soon_after_the_outage():
     OutageScenario(190).run()
 
 
+def test_gateway_that_was_paused_with_its_cell_finds_a_diverted_program():
+    OutageScenario(630008).run()
+
+
 def test_outage_simulation_catches_a_missing_search(monkeypatch):
     monkeypatch.setattr(Diversion, "_probe_fallbacks", lambda *_, **__: iter(()))
     with pytest.raises(AssertionError, match=r"P3: .* has left program"):

@@ -38,6 +38,8 @@ PINGED_CELLS_PER_CHECK = 25
 while it owes a reply, so the pings per gateway and per scheduler do not grow with the fleet."""
 RECONNECT_INTERVAL_S = 0.1
 MAX_CLOCK_SAMPLES = 8
+PAUSE_S = 4.0
+"""A longer gap between two checks of the connections is a pause of this process."""
 
 logger = logging.getLogger(__name__)
 
@@ -121,6 +123,7 @@ class Directory:
         self._has_unconfirmed_requests = has_unconfirmed_requests
         self._map_request = map_request or MapRequest()
         self._checks_until_ping = 0
+        self._checked_at, self._resumed_at = time.monotonic(), -PAUSE_S
         self._node_id = secrets.randbits(63)
 
     @property
@@ -131,6 +134,11 @@ class Directory:
 
     def get_owner(self, shard: int) -> Owner:
         return self._owners[shard]
+
+    def has_paused(self) -> bool:
+        """Return whether `owners` can still be in their state from before a recent pause."""
+        now = time.monotonic()
+        return now - self._checked_at > PAUSE_S or now - self._resumed_at < PAUSE_S
 
     def is_connected(self) -> bool:
         return any(self._connections.values())
@@ -226,6 +234,9 @@ class Directory:
             interval_s = tick_count * HEARTBEAT_INTERVAL_S
             # All directories of a process wake together, at the multiples of `interval_s`.
             await asyncio.sleep(1.5 * interval_s - (loop.time() + interval_s / 2) % interval_s)
+            previous_at, self._checked_at = self._checked_at, time.monotonic()
+            if self._checked_at - previous_at > PAUSE_S:
+                self._resumed_at = self._checked_at
             check_count = self._count_checks_per_ping()
             self._checks_until_ping = min(self._checks_until_ping, check_count) - 1
             is_due = self._checks_until_ping <= 0 or self._has_unconfirmed_requests()

@@ -57,6 +57,8 @@ class Diversion:
         yield from self._wait_while(partial(self._must_wait, home, fallbacks))
         available = [item for item in fallbacks if item.is_available()]
         is_settled = self._is_new or len(available) == len(fallbacks)
+        # A paused gateway can read a follow-up before the announcement of its diverted program.
+        is_settled &= not owners.cells.use_link(home.cell).directory.has_paused()
         if is_settled and home.is_available() and not owners.cells.list_cells_with_diversions():
             return submit
         arrived_at = self._find_arrival_time()
