@@ -41,6 +41,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [gateway-translation](gateway-translation.md): forwarding, translating or rejecting each field.
 - [gateway-prompt-fidelity](gateway-prompt-fidelity.md): the same prompt as on the server's own route.
 - [gateway-delivery](gateway-delivery.md): late errors and long waits.
+- [stream-failures](stream-failures.md): what a server's failure costs a stream.
 - [stored-responses](stored-responses.md): retrieving and deleting one response.
 - [token-data](token-data.md): log probabilities and token IDs.
 - [gateway-prompts](gateway-prompts.md): skipping the repeated part of a prompt.
@@ -112,6 +113,8 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [check-strictness](check-strictness.md): checks that were changed after they had failed.
 - [external-assumptions](external-assumptions.md): assumptions about other systems.
 - [simulator](simulator.md): `plas simulate`.
+- [shared-store](shared-store.md): simulating a shared KV store and sessions.
+- [model-benchmarks](model-benchmarks.md): benchmarks with a model per call.
 - [planning](planning.md): the search for a fleet's size.
 - [baselines](baselines.md): the baseline policies and their settings.
 - [peer-benchmarks](peer-benchmarks.md): live runs of other routers.

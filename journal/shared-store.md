@@ -11,7 +11,7 @@ from that hardware could have been mistaken for one from a policy.
 |---|---|---|
 | Who shares a store | One model's engines in one process or simulated shard | A store process was not built. A conversation stays in its shard, so only common prefixes are held twice |
 | What a lost engine takes | Its share of the contexts, whole | Blocks that are striped over all hosts would break nearly every context. Losing nothing would flatter an outage |
-| How the adapter learns of host memory | KV events, from the code that the standalone engines use | Setting its cache size would skip the code that real servers exercise. Flash has no events, because the adapter reads none |
+| How the adapter learns of host memory | KV events, from the code that the standalone engines use | Setting its cache size would skip the code that real servers exercise. Flash has no events, because the adapter reads none. The adapter later [measured tiers itself](learned-tiers.md) |
 | How a replay ends a turn | It offers a tool, and marks all calls but the last as a subagent's | Real tool calls change the output lengths. Without tools, the gateway makes one program of a whole session |
 | Turns that overlap | They share a program, as at the gateway | One program per turn: see below |
 
@@ -60,5 +60,6 @@ Four periods of seed 1 on `shared-cache-ssd`. Such a p99 is noisy, and no settin
 A `slowdown_target` of 4 was a little better at both loads, and was not repeated over twelve periods.
 On `shared-cache` at 0.25, a budget of 2,048 made `fcfs` worse (4.31 against 3.03).
 
-**The adapter doubles the p99 of every policy at 0.25.** Its cause is not isolated. It paces prefills by its own model of one server's cache, so
-it probably takes a load from the store for a cold prefill. More seeds [refuted both claims](learned-tiers.md).
+**The adapter seemed to double the p99 of every policy at 0.25, but that was noise.** On seeds 2 to 4, `fcfs` had 2.56 to 4.60 without the adapter,
+and 2.61 to 2.88 behind it. About 1% of the short programs wait behind a cold prefill, so the p99 falls on either side of a step.
+The guess that the adapter paces a load as a cold prefill was [wrong too](learned-tiers.md#the-doubling-was-noise).
