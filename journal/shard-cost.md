@@ -17,25 +17,26 @@ With evenly starved schedulers nothing moves, which is why earlier attempts had 
 
 | Defect | Evidence | Change |
 |---|---|---|
-| A wait for a core counted as a slow link to the store, because the round trip omitted only CPU time | Three schedulers reported 420 to 500 ms and one 20 ms. It took all shards, became slow and lost them again, with up to 10 takeovers in 21 s. Three of five runs moved shards of a live scheduler | `WaitTimer` counts ticks, and a late tick counts as one. The same load reported 8 to 23 ms |
+| A wait for a core counted as a slow link to the store, because the round trip omitted only CPU time | Three schedulers reported 420 to 500 ms and one 20 ms. It took all shards, became slow and lost them again, with up to 10 takeovers in 21 s. Three of five runs moved shards of a live scheduler | `WaitTimer` counts ticks, and a late tick counts as one. The same load reported 8 to 23 ms, and none of four runs moved such a shard |
 | A lost shard stayed in memory | It has reference cycles, and the thresholds make a full collection take days. 96% of its blocks remained | A collection follows within 4 s. It took 34 ms for 5,000 programs |
 | Each `EngineShare` summed all engines | A heartbeat's shares took 8, 24 and 378 ms for 50, 100 and 400 shared engines, in an interval of 250 ms. A stall of 4 s shares all engines of a shard | One sum per frame: 0.2, 0.6 and 2.4 ms |
 
 The first two are in 0.4.0 too. The kernel's run queue time would not have covered steal time, so the timer does not use it.
+The changes do not shorten the waits of the overload itself: the longest were 8 to 25 s, against 11 to 19 s before.
 Adding 400 engines to one shard still takes 0.9 s, against 16 ms for 50.
 
 ## Work per call
 
 `experiments/shard_cost.py` records the input of one shard of the full benchmark, and replays it without I/O.
 
-| Version | Function calls | Bytecodes, with 10 per function call |
-|---|---|---|
-| 0.4.0 | 207 | 8,770 |
-| Before | 279 | 11,580 |
-| The policy derives a call's state and age once | 253 | 10,910 |
-| The core also skips repeated and inapplicable checks | 234 | 10,350 |
+| Version | Function calls | Bytecodes, with 10 per function call | Instructions | CPU in three runs, µs |
+|---|---|---|---|---|
+| 0.4.0 | 207 | 8,770 | 455,000 | 186, 194, 189 |
+| Before | 279 | 11,580 | 634,000 | 266, 267, 264 |
+| The policy derives a call's state and age once | 253 | 10,910 | Not run | Not run |
+| The core also skips repeated and inapplicable checks | 234 | 10,350 | 583,000 | 252, 242, 242 |
 
-**The target, less than 0.4.0, is missed.** The replay's output, and the programs of `plas simulate` on three kinds of cache, are identical before and after.
+**The target, less than 0.4.0, is missed by 28%,** in the shard without its driver. The replay's output, and the programs of `plas simulate` on three kinds of cache, are identical before and after.
 No function has over 3% of the bytecodes. The rest of the difference is spread over pools, tenant shares, branches and phase times, and
 removing it would take inlining across their modules. Reusing a program's last record for its snapshot would save an estimated 2%, but a change
 that is not logged would make that record stale.

@@ -5,7 +5,8 @@ python journal/experiments/shard_cost.py count FILE     # Function calls, and a 
 valgrind --tool=cachegrind --cache-sim=no python journal/experiments/shard_cost.py replay FILE
 valgrind --tool=cachegrind --cache-sim=no python journal/experiments/shard_cost.py warm-up FILE
 
-The difference between the last two is the instruction count of the measured calls.
+The difference between the last two is the instruction count of the measured calls. Set
+OPENBLAS_NUM_THREADS=1, because idle threads of NumPy otherwise add up to 25% of noise.
 """
 
 import gc
