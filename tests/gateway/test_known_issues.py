@@ -2,7 +2,6 @@
 
 import pytest
 
-from plas.engine.adapter.conversation import assemble_conversation
 from plas.protocol import calls
 
 USER = {"role": "user", "content": "a"}
@@ -21,10 +20,3 @@ def receive_submit(scripted, path, body, headers=None):
 def test_call_with_a_cache_key_needs_only_its_own_shard_in_an_upgraded_fleet(scripted):
     body = {"messages": [USER], "prompt_cache_key": "key"}
     assert not receive_submit(scripted, "/v1/chat/completions", body, {"X-Call-Id": "c"}).is_lookup
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the field marks a translation")
-def test_chat_message_with_the_field_source_api_is_not_adapted(scripted):
-    body = {"messages": [USER | {"source_api": "messages"}]}
-    submit = receive_submit(scripted, "/v1/chat/completions", body)
-    assert not assemble_conversation([calls.PromptPart(submit.content, None)], b"").needs_adaptation

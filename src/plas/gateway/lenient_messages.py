@@ -27,7 +27,11 @@ class LenientMessage(ChatMessage, gc=False):
     tool_calls: list[LenientToolCall] | None = None  # type: ignore[assignment]
     reasoning: Any = None
     """Servers ignore a value that is not a string, such as the object of some proxies."""
+    source_api: Any = None
+    """Reserved: a host takes a message with this field for a `TranslatedMessage`."""
 
     def __post_init__(self) -> None:
+        if self.source_api is not None:
+            raise ValueError("the field `source_api` is reserved; remove or rename it")
         if not isinstance(self.reasoning, str):
             self.reasoning = None
