@@ -37,6 +37,17 @@ def test_checker_computes_the_same_bound():
     ) == harness.shard.pools.first.policy.get_worst_case_bound_s(100)
 
 
+@pytest.mark.parametrize("prompt_tokens", [100, Limits().context_tokens])
+def test_checker_adds_the_slots_of_batch_programs(prompt_tokens):
+    policy = Harness(promotion_threshold_s=120).shard.pools.first.policy
+    for _ in range(Limits().active_programs_per_engine // 2):
+        policy._slots.add_program("tenant", 1.0, is_batch=True)
+    bounds = Bounds(time_scale=1, progress_bound_s=240, grant_us=1, promotion_threshold_s=120)
+    bound_s = ConfiguredBound().compute_bound_s(bounds, prompt_tokens, 1, has_batch_programs=True)
+    assert bound_s == policy.get_worst_case_bound_s(prompt_tokens)
+    assert bound_s > ConfiguredBound().compute_bound_s(bounds, prompt_tokens, 1)
+
+
 @pytest.mark.parametrize(("old_tokens", "new_tokens"), [(8192, 262_144), (262_144, 8192)])
 def test_bound_follows_a_reload_of_the_context_limit(old_tokens, new_tokens):
     limits = Limits(context_tokens=new_tokens)

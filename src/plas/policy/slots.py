@@ -76,6 +76,9 @@ class ActiveSlots:
     def get_limit(self) -> float:
         return self._limits.active_programs_per_engine * (self.engine_count or 1)
 
+    def get_batch_limit(self) -> float:
+        return BATCH_SLOT_SHARE * self.get_limit()
+
     def get_max_programs(self) -> float:
         """Return the most programs with an open call. A loss of engines can leave too many."""
         return max(self.get_limit() + self.batch_count, self._program_count)
@@ -109,7 +112,7 @@ class ActiveSlots:
 
     def has_batch_slot(self, tenant: str, pending_count: int) -> bool:
         """Return whether a new batch program fits beside `pending_count` that have no call yet."""
-        free_count = BATCH_SLOT_SHARE / 2 * self.get_limit() - self.batch_count - pending_count
+        free_count = self.get_batch_limit() / 2 - self.batch_count - pending_count
         return self._used_by_tenant.get((tenant, True), 0.0) < FREE_SLOT_RATIO / 2 * free_count
 
     def check_call(self, tenant: str, is_batch: bool = False) -> float | None:
@@ -121,7 +124,7 @@ class ActiveSlots:
 
     def _count_free(self, is_batch: bool = False) -> float:
         if is_batch:
-            return BATCH_SLOT_SHARE * self.get_limit() - self.batch_count
+            return self.get_batch_limit() - self.batch_count
         return self.get_limit() - self.used_count + self.batch_count
 
     def _is_within_ratio(self, tenant: str, ratio: float, is_batch: bool = False) -> bool:

@@ -19,7 +19,13 @@ class ConfiguredBound(msgspec.Struct, frozen=True):
     engine_speeds: tuple[float, ...] = (1.0,)
     parameters: dict[str, float | str] = {}
 
-    def compute_bound_s(self, bounds: Bounds, prompt_tokens: float, excess_ratio: float) -> float:
+    def compute_bound_s(
+        self,
+        bounds: Bounds,
+        prompt_tokens: float,
+        excess_ratio: float,
+        has_batch_programs: bool = False,
+    ) -> float:
         """Return the bound of a shard with one engine of the lowest speed, which is the highest.
 
         `excess_ratio` is the factor by which a loss of engines can exceed the limit on slots.
@@ -32,6 +38,8 @@ class ConfiguredBound(msgspec.Struct, frozen=True):
         )
         slot_count = math.ceil(excess_ratio * self.limits.active_programs_per_engine)
         slots = ActiveSlots(Limits(active_programs_per_engine=slot_count))
+        if has_batch_programs:
+            slots.add_slots("", slots.get_batch_limit(), is_batch=True)
         settings = PolicySettings(
             promotion_threshold_s=bounds.promotion_threshold_s,
             progress_bound_s=bounds.progress_bound_s,

@@ -176,6 +176,7 @@ class Evidence:
         self.stalls: list[Stall] = []
         self.proved_bounds: list[ProvedBounds] = []
         self.configured_bound = ConfiguredBound()
+        self.has_batch_programs = False
         self.model_names: set[str] = set()
         """The models that results report."""
         self.engine_models: dict[str, Counter[str]] = defaultdict(Counter)
@@ -272,6 +273,7 @@ class Evidence:
         else:
             event.model = sys.intern(event.model)
             call.submissions.append(event)
+            self.has_batch_programs |= event.is_batch
 
     def _add_ledger_line(self, line: LedgerLine) -> None:
         models = self.engine_models[line.engine]

@@ -133,7 +133,7 @@ def _find_proved_bound_s(
     )
     excess_ratio = _measure_excess_ratio(evidence, end)
     configured_s = evidence.configured_bound.compute_bound_s(
-        evidence.bounds, prompt_tokens, excess_ratio
+        evidence.bounds, prompt_tokens, excess_ratio, evidence.has_batch_programs
     )
     return min(reported_s, configured_s)
 
