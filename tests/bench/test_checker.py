@@ -218,6 +218,29 @@ def test_displacement_excuses_a_retry_and_its_own_bound(reported_us, excess_us, 
     assert run.list_failed_checks() == expected
 
 
+@pytest.mark.parametrize("has_own_line", [True, False])
+@pytest.mark.parametrize(("excess_us", "expected"), [(0, []), (1, ["overcharge"])])
+def test_lost_attempt_of_a_server_is_charged_its_ceiling(has_own_line, excess_us, expected):
+    run, ceiling_us = Run(), 50 * GRANT_US
+    run.retry_call_b()
+    lost_line, retry_line = run.ledger[2:]
+    lost_line.ceiling_us = ceiling_us
+    retry_line.ceiling_us = 2 * ceiling_us if has_own_line else ceiling_us
+    if not has_own_line:
+        run.ledger.remove(lost_line)
+    work_us = sum(line.service_us for line in (run.ledger[1], retry_line))
+    run.set_final_total(work_us + ceiling_us + GRANT_US + excess_us)
+    assert run.list_failed_checks() == expected
+
+
+def test_ceiling_of_a_retry_does_not_apply_to_a_simulated_attempt():
+    run = Run()
+    run.retry_call_b()
+    run.ledger[-1].ceiling_us = 50 * GRANT_US
+    run.set_final_total(2000 + 2 * GRANT_US + 1000)
+    assert run.list_failed_checks() == ["overcharge"]
+
+
 def test_lost_attempt_stops_before_its_retry():
     run = Run()
     run.retry_call_b()

@@ -47,6 +47,7 @@ class LedgerLine(msgspec.Struct, gc=False):
     service_us: int
     waited_s: float = 0.0
     displaced_us: int = 0
+    ceiling_us: int = 0
 
 
 class WorkSample(msgspec.Struct, gc=False):
@@ -80,6 +81,8 @@ class CallLog(msgspec.Struct, gc=False):
     attempts: list[AttemptLog] = []
     displaced_us: dict[int, int] = {}
     """By the number of each displaced attempt, the most work that it has not reported."""
+    ceilings_us: dict[int, int] = {}
+    """By the number of each attempt on a real server, its highest `LedgerLine.ceiling_us`."""
     abandoned_at: float | None = None
 
     def find_submitted_at(self) -> float | None:
@@ -282,8 +285,11 @@ class Evidence:
             return  # The program's client kept no history.
         call = program.get_call(line.call_id)
         attempts = call.attempts
+        if has_new_ceiling := line.ceiling_us > call.ceilings_us.get(line.attempt, 0):
+            call.ceilings_us[line.attempt] = line.ceiling_us
         if line.displaced_us:
             call.displaced_us[line.attempt] = line.displaced_us
+        if line.displaced_us or has_new_ceiling:
             earlier = (item.get_service_us() for item in attempts if item.number == line.attempt)
             if line.service_us <= max(earlier, default=0):
                 return

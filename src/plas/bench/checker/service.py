@@ -94,14 +94,26 @@ def _list_reported_samples(evidence: Evidence, attempt: AttemptLog) -> list[Work
     return attempt.samples
 
 
-def count_lost_attempts(evidence: Evidence, call: CallLog) -> int:
+def find_lost_attempts(evidence: Evidence, call: CallLog) -> set[int]:
     """An attempt that was lost before any work is visible only as a gap in the numbers."""
     if not call.attempts or call.attempts[-1].number == 1:
-        return 0
+        return set()
     waits = _find_returned_attempts(evidence, call).items()
     returned = {number for number, wait in waits if not evidence.find_outages(*wait)}
-    last_number = call.attempts[-1].number
-    return last_number - 1 - len((returned | call.displaced_us.keys()) - {last_number})
+    return set(range(1, call.attempts[-1].number)) - returned - call.displaced_us.keys()
+
+
+def _compute_unused_grant_us(evidence: Evidence, call: CallLog, number: int) -> int:
+    """Return the most by which the charge of the lost attempt `number` can exceed its work."""
+    work_us = sum(item.get_service_us() for item in call.attempts if item.number == number)
+    # An attempt without a line can have had the ceiling of any other on a real server.
+    default_us = 0 if work_us else max(call.ceilings_us.values(), default=0)
+    if ceiling_us := call.ceilings_us.get(number, default_us):
+        return evidence.bounds.grant_us + ceiling_us - work_us
+    context_tokens = max(
+        (result.prompt_tokens + result.output_tokens for result in call.results), default=0
+    )
+    return evidence.bounds.grant_us + DEFAULT_COST_MODEL.compute_prefill_us(0, context_tokens)
 
 
 def measure_work_us(program: ProgramLog) -> int:
@@ -118,13 +130,8 @@ def check_service_ceiling(evidence: Evidence, program: ProgramLog) -> Iterator[V
     allowance_us = 0
     for call in program.calls.values():
         allowance_us += sum(call.displaced_us.values())
-        if lost_count := count_lost_attempts(evidence, call):
-            context_tokens = max(
-                (result.prompt_tokens + result.output_tokens for result in call.results), default=0
-            )
-            prefill_us = DEFAULT_COST_MODEL.compute_prefill_us(0, context_tokens)
-            grant_us = evidence.bounds.grant_us + prefill_us
-            allowance_us += lost_count * grant_us
+        for number in find_lost_attempts(evidence, call):
+            allowance_us += _compute_unused_grant_us(evidence, call, number)
     work_us = measure_work_us(program)
     if total.service_us > work_us + allowance_us:
         message = (

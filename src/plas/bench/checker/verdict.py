@@ -78,7 +78,7 @@ def measure_coverage(evidence: Evidence) -> Coverage:
             coverage.exact_totals += unused_grant_us == 0
             coverage.unused_grant_us += unused_grant_us
         for call in program.calls.values():
-            lost_count = service.count_lost_attempts(evidence, call)
+            lost_count = len(service.find_lost_attempts(evidence, call))
             complete_count = sum(stream.is_complete for stream in call.streams)
             coverage.calls += 1
             if call.results:

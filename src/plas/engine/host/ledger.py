@@ -9,7 +9,7 @@ import msgspec
 
 from plas.engine.clock import ModelClock
 from plas.engine.host.group import EngineGroup
-from plas.protocol.engines import Finished, HostReport, Snapshot, Work
+from plas.protocol.engines import EngineSpec, Finished, HostReport, Progress, Snapshot, Work
 from plas.protocol.priority import SPARE_CLASSES
 from plas.protocol.routing import get_public_id
 from plas.runtime.config import ConfigError
@@ -36,6 +36,8 @@ class LedgerEntry(msgspec.Struct, gc=False, omit_defaults=True):
     """Model seconds since the last token, if the call is waiting."""
     displaced_us: int = 0
     """The most unreported work of a batch or excess request that the adapter has aborted."""
+    ceiling_us: int = 0
+    """On a real server, the highest ceiling dispatched, or requested without `grant_us`."""
 
 
 def _get_displaced_us(group: EngineGroup, report: Work) -> int:
@@ -46,8 +48,14 @@ def _get_displaced_us(group: EngineGroup, report: Work) -> int:
     return report.unconfirmed_service_us if is_spare else 0
 
 
+def _get_requested_us(report: Work) -> int:
+    if isinstance(report, Progress) and report.needs_grant:
+        return report.service_us + report.prefill_us
+    return 0
+
+
 class Ledger:
-    """Appends an entry whenever it sees that an attempt's service has grown.
+    """Appends an entry whenever it sees that an attempt's service or ceiling has grown.
 
     Entries reach the operating system before the methods return, so they survive a crash of the
     process. Each incarnation has its own file, so a torn last line precedes no other line.
@@ -61,9 +69,9 @@ class Ledger:
             self._file = path.open("ab")
         except OSError as error:
             raise ConfigError(f"cannot open the ledger {path}: {error}") from error
-        self.engine_names: dict[int, str] = {}
-        self._recorded_service_us: dict[EngineGroup, dict[int, int]] = {}
-        """By group and attempt ID."""
+        self.engine_specs: dict[int, EngineSpec] = {}
+        self._recorded_us: dict[EngineGroup, dict[int, tuple[int, int]]] = {}
+        """The service and the ceiling, by group and attempt ID."""
 
     def close(self) -> None:
         self._file.close()
@@ -72,7 +80,7 @@ class Ledger:
         self, group: EngineGroup, reports: Iterable[HostReport | Work], now: float
     ) -> None:
         """Call this before `reports` are sent."""
-        recorded_service_us = self._recorded_service_us.setdefault(group, {})
+        recorded_us = self._recorded_us.setdefault(group, {})
         # After a pause of this process, the engines catch up only to the end of their lease.
         time_unix_s = time.time() - group.measure_suspension_s(now)
         lag_s = self._clock.get_time() - now
@@ -83,23 +91,29 @@ class Ledger:
             elif isinstance(report, Work):
                 displaced_us = _get_displaced_us(group, report)
                 service_us = report.service_us + displaced_us
-                if service_us <= recorded_service_us.get(report.attempt_id, 0):
+                earlier_us, ceiling_us = recorded_us.get(report.attempt_id, (0, 0))
+                spec = self.engine_specs[report.engine]
+                requested_us = _get_requested_us(report) if spec.is_server else 0
+                if service_us <= earlier_us and requested_us <= ceiling_us:
                     continue
-                recorded_service_us[report.attempt_id] = service_us
                 dispatch = group.dispatches[report.attempt_id]
+                if spec.is_server:
+                    ceiling_us = max(ceiling_us, requested_us, dispatch.ceiling_us)
+                recorded_us[report.attempt_id] = (max(service_us, earlier_us), ceiling_us)
                 entries.append(
                     LedgerEntry(
                         dispatch.tenant,
                         get_public_id(dispatch.program_id),
                         dispatch.call_id,
                         dispatch.attempt,
-                        self.engine_names[report.engine],
+                        spec.name,
                         time_unix_s,
                         report.prefill_tokens,
                         report.decode_tokens,
                         report.service_us,
                         report.waited_s + lag_s if report.waited_s else None,
                         displaced_us,
+                        ceiling_us,
                     )
                 )
         if entries:
@@ -114,6 +128,6 @@ class Ledger:
             work += engine.get_work(now)
             group.collect_reports(engine)
         self.record_reports(group, [*work, *group.results.values()], now)
-        recorded_service_us = self._recorded_service_us[group]
-        for attempt_id in recorded_service_us.keys() - group.dispatches.keys():
-            del recorded_service_us[attempt_id]
+        recorded_us = self._recorded_us[group]
+        for attempt_id in recorded_us.keys() - group.dispatches.keys():
+            del recorded_us[attempt_id]

@@ -158,7 +158,7 @@ class EngineHost:
         first_shard = (self._first_engine_index + index) % self._initial_shard_count
         self._attachments.add_engine(engine, first_shard)
         if self._ledger is not None:
-            self._ledger.engine_names[index] = engine.spec.name
+            self._ledger.engine_specs[index] = engine.spec
         self._set_offered(engine, True)
         self._send_summary()
 
