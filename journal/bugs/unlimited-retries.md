@@ -8,7 +8,7 @@ healthy server always answered with 429 never ended, and its client never saw th
 **Cause.** Both ended their attempts as `aborted`, which has no limit. Where the limit of 16 losses did apply, it
 also failed the calls that had shared the server at each crash.
 
-**Fix.** scheduler/core/retries.py holds all limits. An error of a server that then proves faulty ends the attempt
+**Fix.** scheduler/state/retries.py holds all limits. An error of a server that then proves faulty ends the attempt
 as `interrupted`, which counts as a loss but is not charged the whole grant. Calls with six losses run one at a
 time in their shard, so only the cause reaches 16. A 429 or 503 from a server that answers a canary fails the call
 after five attempts and 90 s, which outlasts a rate limit per minute. Three 503s no longer suffice.

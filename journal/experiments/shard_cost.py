@@ -33,7 +33,7 @@ from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits, PolicySettings
 from plas.protocol.wire import ToScheduler
 from plas.runtime.garbage_collection import configure_garbage_collector
-from plas.scheduler.core.shard import Shard
+from plas.scheduler.shard import Shard
 from plas.store.interface import Acquisition, ReadResult
 
 # One shard of `plas bench --rate 20000 --programs 40000 --engines 400 --schedulers 8`.

@@ -30,7 +30,7 @@ MUTATIONS = (
     ),
     (
         "check_charge",
-        "scheduler/core/usage.py",
+        "scheduler/state/usage.py",
         "return report.service_us",
         "return 1 + report.service_us",
     ),

@@ -8,7 +8,7 @@ from plas.admin.claims import fit_slot_map
 from plas.admin.migration.parts import Part, merge_records, order_results, renumber_calls
 from plas.protocol.calls import Call, Timing
 from plas.protocol.slots import Assignment, CellEntry, build_initial_map
-from plas.scheduler.log.records import CallSummary, ProgramRecord, get_client_id
+from plas.scheduler.state.records import CallSummary, ProgramRecord, get_client_id
 
 START_UNIX_S = 1_800_000_000
 

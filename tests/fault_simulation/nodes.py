@@ -11,11 +11,11 @@ from plas.protocol.engines import EngineSpec, Hello, ReportFrame, Work
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.wire import Announcement
 from plas.scheduler.core.programs import decode_snapshot
-from plas.scheduler.core.shard import Shard
-from plas.scheduler.core.validation import validate_state
-from plas.scheduler.log.records import CommitRecord, ProgramRecord
 from plas.scheduler.server.leases import LeaseTable
 from plas.scheduler.server.pipeline import LOOKUP_TIMEOUT_S
+from plas.scheduler.shard import Shard
+from plas.scheduler.state.records import CommitRecord, ProgramRecord
+from plas.scheduler.validation import validate_state
 from plas.store.interface import CommitStatus, Layout, ProgramStatus, SchedulerRow
 from tests.fault_simulation.network import Node
 from tests.store.memory_store import MemoryStore

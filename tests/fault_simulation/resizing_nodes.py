@@ -13,7 +13,7 @@ from plas.protocol.moves import MoveNeeded, Redirect, ResizeRequest
 from plas.protocol.slots import SlotMap, SlotMapCache
 from plas.protocol.wire import Announcement
 from plas.runtime.config import ConfigError
-from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.server.stats_reply import build_stats
 from tests.fault_simulation.client import TENANT, ClientNode
 from tests.fault_simulation.network import Node

@@ -14,7 +14,7 @@ from plas.gateway.fallback_roots import derive_fallback_roots
 from plas.gateway.submission.diversion import Diversion
 from plas.protocol.slots import CellEntry, build_initial_map
 from plas.scheduler.core import diversions
-from plas.scheduler.core.shard import Shard
+from plas.scheduler.shard import Shard
 from tests.fault_simulation.fleet import checks
 from tests.fault_simulation.fleet.agents import TOOLS
 from tests.fault_simulation.fleet.event_loop import Process

@@ -4,8 +4,8 @@ import pytest
 
 from plas.admin.backup import commands as backup
 from plas.scheduler.core.call_index import CallIndex
-from plas.scheduler.core.retention import Retention
-from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.core.slot_guard import SlotGuard
+from plas.scheduler.retention import Retention
 from plas.store.sqlite.database import SqliteDatabase
 from tests.fault_simulation.fleet.scenario import FleetScenario
 

@@ -1,6 +1,6 @@
 import pytest
 
-from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.core.slot_guard import SlotGuard
 from tests.fault_simulation.resizing_cluster import ResizingCluster
 
 SEEDS_PER_TEST = 10

@@ -2,8 +2,8 @@ import pytest
 
 from plas.deploy.policies import POLICY_NAMES
 from plas.engine.host.group import EngineGroup
-from plas.scheduler.core.shard import Shard
 from plas.scheduler.pools.attempts import Attempts
+from plas.scheduler.shard import Shard
 from plas.store.sqlite.database import SqliteDatabase
 from tests.fault_simulation.cluster import Cluster
 

@@ -6,7 +6,7 @@ import signal
 from playwright.sync_api import expect
 
 from plas.client import CallRequest, Client, Simulation
-from plas.scheduler.core.retries import MAX_SERVER_ERRORS
+from plas.scheduler.state.retries import MAX_SERVER_ERRORS
 from tests.models.fleet import ModelFleet, build_messages
 from tests.operations.browser import get_cells, open_dashboard
 from tests.operations.helpers import (

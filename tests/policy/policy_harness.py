@@ -6,8 +6,8 @@ from plas.deploy.policies import create_policy
 from plas.protocol.engines import EngineSpec, Finished, Sampling
 from plas.protocol.segments import count_tokens, pack_segment
 from plas.protocol.settings import Limits, PolicySettings
-from plas.scheduler.core.state import EngineHandle, OpenCall, PoolMember, Program
-from plas.scheduler.log.records import CallRecord
+from plas.scheduler.state.entities import EngineHandle, OpenCall, PoolMember, Program
+from plas.scheduler.state.records import CallRecord
 
 THRESHOLD_S = 120
 TYPICAL_PROGRAM_US = 1_000_000

@@ -5,9 +5,9 @@ from unittest.mock import Mock
 
 from plas.deploy.policies import create_policy
 from plas.protocol.slots import CellEntry, SlotMapCache, build_initial_map
-from plas.scheduler.core.shard import Shard
+from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.log.transferred_keys import TransferredKeys
-from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.shard import Shard
 from tests.scheduler import shard_harness
 
 

@@ -18,9 +18,9 @@ from plas.protocol.engines import (
 )
 from plas.protocol.segments import build_segment, pack_segment
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S, Limits, PolicySettings
-from plas.scheduler.core.shard import Shard
-from plas.scheduler.core.validation import validate_state
 from plas.scheduler.server.stats_reply import build_stats
+from plas.scheduler.shard import Shard
+from plas.scheduler.validation import validate_state
 from plas.store.interface import CommitStatus, Layout, SchedulerRow
 from tests.store.memory_store import MemoryStore
 

@@ -8,7 +8,7 @@ import pytest
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch, Sampling
 from plas.protocol.segments import pack_segment
-from plas.scheduler.core.validation import validate_state
+from plas.scheduler.validation import validate_state
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 from tests.scheduler.test_inferred_programs import REPLY_ALIAS, STOCK_FIELDS, submit
 from tests.scheduler.test_log import SMALL_LIMITS

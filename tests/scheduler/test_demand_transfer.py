@@ -8,8 +8,8 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from plas.protocol import slots
+from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.resize.demand_transfer import DemandTransfer
-from plas.scheduler.resize.slot_guard import SlotGuard
 
 DESIRED_ENGINE_COUNT = 24.0
 

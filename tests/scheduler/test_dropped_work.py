@@ -5,8 +5,8 @@ import pytest
 from plas.protocol import calls
 from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.settings import Limits
-from plas.scheduler.core.abandoned import RETRY_WINDOW_S
-from plas.scheduler.core.retries import MAX_SERVER_ERRORS
+from plas.scheduler.state.abandoned import RETRY_WINDOW_S
+from plas.scheduler.state.retries import MAX_SERVER_ERRORS
 from tests.scheduler.test_volatile_prompts import submit
 
 

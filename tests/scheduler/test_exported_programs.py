@@ -4,10 +4,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from plas.protocol.routing import build_program_key
-from plas.scheduler.core.commits import encode_record
 from plas.scheduler.log.exported_programs import ExportedPrograms
-from plas.scheduler.log.records import CommitRecord
 from plas.scheduler.log.replay import Replay
+from plas.scheduler.state.commits import encode_record
+from plas.scheduler.state.records import CommitRecord
 
 KEYS, LOOKUP_KEYS = [build_program_key("t", name) for name in "pqr"], [b"a", b"b"]
 STEPS = st.tuples(

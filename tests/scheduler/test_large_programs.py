@@ -9,7 +9,7 @@ from plas.protocol.calls import Wait
 from plas.protocol.engines import Dispatch, Progress, Sampling
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits
-from plas.scheduler.core import reads
+from plas.scheduler.state import reads
 from plas.store.interface import ReadProgram
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 from tests.scheduler.test_log import SMALL_LIMITS

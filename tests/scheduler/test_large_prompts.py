@@ -10,7 +10,8 @@ from hypothesis import strategies as st
 from plas.protocol import calls
 from plas.protocol.engines import CommandFrame, Dispatch, Sampling
 from plas.protocol.segments import build_segment, pack_segment
-from plas.scheduler.core import history, hosts, submission
+from plas.scheduler.core import submission
+from plas.scheduler.state import history, hosts
 from tests.scheduler.shard_harness import GATEWAY_PEER, Harness
 
 

@@ -7,10 +7,11 @@ import pytest
 
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch
-from plas.scheduler.core import commits, reads, submission
+from plas.scheduler.core import submission
 from plas.scheduler.log import compaction
 from plas.scheduler.log import writer as log
 from plas.scheduler.log.compaction import LogLimits
+from plas.scheduler.state import commits, reads
 from plas.store.sqlite import reads as sqlite
 from tests.scheduler.shard_harness import build_finished
 

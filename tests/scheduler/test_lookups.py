@@ -10,7 +10,7 @@ from plas.protocol.engines import Dispatch, Sampling
 from plas.protocol.routing import build_program_key
 from plas.protocol.segments import pack_segment
 from plas.scheduler.core import lookups
-from plas.scheduler.core.validation import validate_state
+from plas.scheduler.validation import validate_state
 from plas.store.interface import ProgramStatus
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 from tests.scheduler.test_inferred_programs import STOCK_FIELDS

@@ -6,11 +6,11 @@ from plas.protocol.call_keys import hash_id
 from plas.protocol.calls import GetCall, Submit
 from plas.protocol.engines import Sampling
 from plas.protocol.models import ModelEntry, ModelTable
-from plas.scheduler.core.commits import encode_record
 from plas.scheduler.core.merged_programs import hash_deleted_model, resolve_call_ids
-from plas.scheduler.core.state import PoolMember, Program
 from plas.scheduler.core.submission import RequestError, build_duplicate_id, find_submitted_call
-from plas.scheduler.log.records import CallSummary
+from plas.scheduler.state.commits import encode_record
+from plas.scheduler.state.entities import PoolMember, Program
+from plas.scheduler.state.records import CallSummary
 from tests.scheduler.shard_harness import Harness
 
 SMALL = ModelEntry("small", ("side",), False)

@@ -6,11 +6,11 @@ import pytest
 
 from plas.protocol import calls
 from plas.protocol.settings import Limits
-from plas.scheduler.core.commits import encode_record
-from plas.scheduler.log.records import CommitRecord, ShardRecord
 from plas.scheduler.log.replay import Replay
 from plas.scheduler.log.retention_clock import RetentionClock
 from plas.scheduler.log.writer import MAX_UNLOGGED_UPTIME_S, SAVE_INTERVAL_S
+from plas.scheduler.state.commits import encode_record
+from plas.scheduler.state.records import CommitRecord, ShardRecord
 from tests.scheduler.test_retries import submit
 
 RETENTION_S = 20

@@ -6,7 +6,7 @@ from plas.protocol import calls
 from plas.protocol.engines import SERVER_QUEUE_CAUSE, Dispatch
 from plas.protocol.priority import PREEMPTED_CAUSE
 from plas.protocol.settings import HOST_TIMEOUT_S
-from plas.scheduler.core.retries import (
+from plas.scheduler.state.retries import (
     ISOLATION_LOSS_COUNT,
     MAX_LOSS_COUNT,
     MIN_REJECTION_COUNT,

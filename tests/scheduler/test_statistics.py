@@ -5,9 +5,9 @@ import pytest
 from plas.gateway.operations.shard_states import compute_utilization
 from plas.protocol import calls
 from plas.protocol.routing import build_program_key
-from plas.scheduler.core.state import Program
-from plas.scheduler.pools import program_rows
 from plas.scheduler.server.stats_reply import build_stats
+from plas.scheduler.state import program_rows
+from plas.scheduler.state.entities import Program
 
 
 def read_stats(harness, **fields):

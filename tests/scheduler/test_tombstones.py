@@ -8,8 +8,8 @@ from plas.protocol import calls
 from plas.protocol.moves import ExportProgram, ImportProgram, Move, ProgramPage, PurgeProgram
 from plas.protocol.routing import build_program_key
 from plas.protocol.slots import CellEntry, Resize, build_initial_map, plan_assignment
-from plas.scheduler.core.retention import EXPIRY_BATCH_SIZE
 from plas.scheduler.log.compaction import LogLimits
+from plas.scheduler.retention import EXPIRY_BATCH_SIZE
 from plas.store.interface import ProgramStatus
 from tests.scheduler.guarded_shard import fail_over_with_map, patch_slot_guard
 from tests.scheduler.test_retention import RETENTION_S, advance_with_retention

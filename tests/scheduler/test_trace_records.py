@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch
+from plas.scheduler.state.trace_records import CallTrace, ProgramTrace
 from plas.scheduler.tracing import sender
-from plas.scheduler.tracing.records import CallTrace, ProgramTrace
 from plas.scheduler.tracing.spans import list_phases
 from tests.scheduler.shard_harness import build_finished
 

@@ -4,8 +4,8 @@ import pytest
 
 from plas.protocol.engines import ContextOffered, EngineSpec, LoadContext, OfferContext
 from plas.protocol.segments import build_namespace_segment, count_tokens, pack_segment
-from plas.scheduler.core.state import EngineHandle
 from plas.scheduler.pools.transfers import ContextTransfers
+from plas.scheduler.state.entities import EngineHandle
 
 HISTORY = pack_segment(1, 2000) + pack_segment(2, 50_000)
 FIRST_PROMPT = HISTORY + pack_segment(3, 100)

@@ -6,7 +6,7 @@ from plas.protocol import calls
 from plas.protocol.engines import Dispatch
 from plas.protocol.moves import ExportProgram, Move, PurgeProgram, Redirect
 from plas.protocol.routing import SUCCESSOR_SEPARATOR, build_program_key
-from plas.scheduler.core.abandoned import RETRY_WINDOW_S
+from plas.scheduler.state.abandoned import RETRY_WINDOW_S
 from tests.scheduler.guarded_shard import patch_slot_guard
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 from tests.scheduler.test_retries import submit

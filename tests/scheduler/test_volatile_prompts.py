@@ -6,10 +6,10 @@ import pytest
 from plas.protocol import calls
 from plas.protocol.calls import PromptPart, Wait
 from plas.protocol.engines import Abort, Dispatch
-from plas.scheduler.core import commits
-from plas.scheduler.core.abandoned import RETRY_WINDOW_S
-from plas.scheduler.core.prompt_cache import ENTRY_OVERHEAD_BYTES
-from plas.scheduler.core.volatile_prompts import SUPPLY_TIMEOUT_S
+from plas.scheduler.state import commits
+from plas.scheduler.state.abandoned import RETRY_WINDOW_S
+from plas.scheduler.state.prompt_cache import ENTRY_OVERHEAD_BYTES
+from plas.scheduler.state.volatile_prompts import SUPPLY_TIMEOUT_S
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 
 WAIT = Wait.ADMISSION_AND_FINAL

@@ -23,8 +23,8 @@ from plas.protocol.moves import ExportProgram, Move, PurgeProgram
 from plas.protocol.routing import build_program_key
 from plas.protocol.slots import CellEntry, Resize, build_initial_map, plan_assignment
 from plas.runtime.config import ConfigError
-from plas.scheduler.log.records import ImportPosition
 from plas.scheduler.log.redaction import LogRedactor
+from plas.scheduler.state.records import ImportPosition
 from plas.store.interface import Batch, ProgramStatus
 from tests.engine.helpers import wait_until
 from tests.operations.helpers import run_plas

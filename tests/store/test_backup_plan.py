@@ -19,7 +19,7 @@ from plas.protocol.slots import (
     list_shards,
     plan_assignment,
 )
-from plas.scheduler.log.records import ImportPosition
+from plas.scheduler.state.records import ImportPosition
 
 CELL_COUNT, MAX_SHARD_COUNT = 4, 3
 INITIAL_MAP = build_initial_map([CellEntry(2)] * 2)

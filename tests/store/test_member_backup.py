@@ -12,7 +12,7 @@ from plas.deploy.member import backup_source
 from plas.deploy.member.backup import copy_database
 from plas.deploy.member.context import MemberContext
 from plas.runtime.config import ConfigError
-from plas.scheduler.log.records import CommitRecord
+from plas.scheduler.state.records import CommitRecord
 from plas.store.connect import create_store
 from plas.store.postgres.replication import CLIENT_ROLE
 from tests.store.members import connect_to, pause_replication, wait_for_redundancy

@@ -11,8 +11,8 @@ from plas.protocol.call_keys import compute_call_digest
 from plas.protocol.moves import ListPrograms, Move
 from plas.protocol.routing import build_program_key
 from plas.protocol.slots import Assignment, CellEntry, Resize, SlotMapCache, build_initial_map
-from plas.scheduler.core.shard import Shard
-from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.core.slot_guard import SlotGuard
+from plas.scheduler.shard import Shard
 from plas.store.interface import Batch, ProgramStatus
 from plas.store.sqlite.migration import fill_call_index
 from tests.scheduler.shard_harness import GATEWAY_PEER, Harness

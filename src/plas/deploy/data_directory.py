@@ -12,7 +12,7 @@ import msgspec
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ConfigError
 from plas.runtime.files import write_atomically
-from plas.scheduler.log.records import ImportPosition
+from plas.scheduler.state.records import ImportPosition
 from plas.store.sqlite.server import DATABASE_FILE_NAME
 
 CONFIG_FILE = "cluster.toml"

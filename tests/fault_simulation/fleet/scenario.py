@@ -92,7 +92,7 @@ class FleetScenario:
                 stack.enter_context(patch("plas.scheduler.resize.exports.PAGE_BYTES", 1))
             if self.rng.random() < 0.5:
                 limits = partial(replace, SMALL_LOG_LIMITS)
-                stack.enter_context(patch("plas.scheduler.core.shard.LogLimits", limits))
+                stack.enter_context(patch("plas.scheduler.shard.LogLimits", limits))
             stack.enter_context(patch_environment(self.simulation))
             self._run_under_faults()
             self._check_histories()

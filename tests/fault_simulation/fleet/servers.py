@@ -9,8 +9,8 @@ from plas.bench.standalone import StandaloneEngine, send_streams
 from plas.engine.clock import ModelClock
 from plas.engine.host.prompt_cache import PromptCache
 from plas.protocol.engines import SIMULATED_MODEL, EngineSpec
-from plas.scheduler.core import prompt_cache, volatile_prompts
-from plas.scheduler.core.volatile_prompts import VolatilePrompts
+from plas.scheduler.state import prompt_cache, volatile_prompts
+from plas.scheduler.state.volatile_prompts import VolatilePrompts
 from tests.fault_simulation.fleet.agents import Agent
 from tests.fault_simulation.fleet.deployment import Deployment
 from tests.fault_simulation.fleet.event_loop import Process

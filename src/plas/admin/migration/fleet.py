@@ -20,8 +20,8 @@ from plas.protocol.routing import split_program_key
 from plas.protocol.slots import Assignment, SlotMap, merge_ranges
 from plas.protocol.usage import TenantUsage, UsageRecord, select_latest
 from plas.runtime.config import ClusterConfig, ConfigError
-from plas.scheduler.core.usage import UsageKey
-from plas.scheduler.log.records import PoolRecord
+from plas.scheduler.state.records import PoolRecord
+from plas.scheduler.state.usage import UsageKey
 from plas.store.interface import Store
 
 CONCURRENT_PROGRAM_COUNT = 64

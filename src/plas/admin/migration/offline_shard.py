@@ -13,8 +13,10 @@ from plas.protocol.routing import TENANT_SEPARATOR
 from plas.protocol.slots import ShardAddress
 from plas.protocol.usage import UsageRecord
 from plas.runtime.config import ConfigError
-from plas.scheduler.core.commits import RESULT_INDEX_BITS, encode_record
-from plas.scheduler.log.records import (
+from plas.scheduler.log.replay import Replay
+from plas.scheduler.log.retention_clock import RetentionClock
+from plas.scheduler.state.commits import RESULT_INDEX_BITS, encode_record
+from plas.scheduler.state.records import (
     CommitRecord,
     Entry,
     ImportRecord,
@@ -23,8 +25,6 @@ from plas.scheduler.log.records import (
     PromptLocation,
     ShardRecord,
 )
-from plas.scheduler.log.replay import Replay
-from plas.scheduler.log.retention_clock import RetentionClock
 from plas.store.interface import (
     Acquisition,
     Batch,

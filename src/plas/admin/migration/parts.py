@@ -7,11 +7,11 @@ from operator import attrgetter, itemgetter
 
 from plas.protocol.call_keys import DIGEST_BYTES, split_bytes
 from plas.protocol.calls import Call
-from plas.scheduler.core.history import decode_summary
 from plas.scheduler.core.merged_programs import hash_deleted_model
 from plas.scheduler.core.programs import add_first_member
 from plas.scheduler.core.submission import build_duplicate_id
-from plas.scheduler.log.records import CallRecord, CallSummary, ProgramRecord, ProgramSnapshot
+from plas.scheduler.state.history import decode_summary
+from plas.scheduler.state.records import CallRecord, CallSummary, ProgramRecord, ProgramSnapshot
 
 MAX_CLOCK_DIFFERENCE_S = 1.0
 """Between a gateway and a scheduler. A larger one is the shift of a takeover after an outage."""

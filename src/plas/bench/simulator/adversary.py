@@ -16,7 +16,7 @@ from plas.protocol.calls import CancelCall
 from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.routing import build_program_key
 from plas.protocol.settings import PolicySettings
-from plas.scheduler.core.state import CallPhase
+from plas.scheduler.state.entities import CallPhase
 
 ADMISSION_S = 200.0
 """Every program arrives within this time with a tiny call, so that admission lets it in."""

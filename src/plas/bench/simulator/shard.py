@@ -22,7 +22,7 @@ from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.moves import Redirect
 from plas.protocol.routing import build_program_key
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
-from plas.scheduler.core.shard import Shard
+from plas.scheduler.shard import Shard
 
 HOST_PEER = 1
 # No link fails here, so the cores get a time scale at which heartbeats are rare. The policy still

@@ -5,8 +5,8 @@ from typing import Any, cast
 from plas.deploy.policies import create_policy
 from plas.policy.interface import Dispatcher, Policy
 from plas.protocol.settings import Limits, PolicySettings
-from plas.scheduler.core.state import CallPhase
 from plas.scheduler.pools.pool import ModelPool
+from plas.scheduler.state.entities import CallPhase
 
 
 class ReplaceablePolicy:

@@ -1,1 +1,1 @@
-"""The sans-I/O state machine of one shard."""
+"""A shard's handlers of requests and reports, without I/O."""

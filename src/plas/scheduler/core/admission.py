@@ -9,19 +9,19 @@ from plas.protocol.statistics import BATCH_REASON, is_quota
 from plas.scheduler.core import model_selection, submission
 from plas.scheduler.core.admission_queue import AdmissionQueue
 from plas.scheduler.core.aliases import Aliases, AliasTarget
-from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.diversions import Diversions
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs
-from plas.scheduler.core.prompt_cache import PromptCache
-from plas.scheduler.core.state import OpenCall, Program, Waiter
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import RequestError
 from plas.scheduler.core.waiters import Waiters
-from plas.scheduler.log.records import CallSummary
 from plas.scheduler.pools.admission import PoolAdmission
 from plas.scheduler.pools.pool import ModelPool
 from plas.scheduler.pools.registry import ModelPools
+from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.entities import OpenCall, Program, Waiter
+from plas.scheduler.state.prompt_cache import PromptCache
+from plas.scheduler.state.records import CallSummary
 
 NO_ENGINES_RETRY_AFTER_S = 1.0
 """In wall seconds."""

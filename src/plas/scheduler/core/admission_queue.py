@@ -12,11 +12,11 @@ import msgspec
 
 from plas.protocol.calls import AdmissionPending
 from plas.protocol.moves import Redirect
-from plas.scheduler.core.commits import CommitQueue
-from plas.scheduler.core.state import Program
 from plas.scheduler.pools.admission import PoolAdmission
 from plas.scheduler.pools.pool import ModelPool
 from plas.scheduler.pools.registry import ModelPools
+from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.entities import Program
 
 POLL_INTERVAL_S = 0.05
 """Model seconds between two checks of a tenant's first waiting program."""

@@ -11,9 +11,9 @@ import msgspec
 
 from plas.protocol.routing import SESSION_SEPARATOR, get_session_hash
 from plas.protocol.segments import SEGMENT_BYTES
-from plas.scheduler.core.history import iterate_newest_first
-from plas.scheduler.core.state import Program
-from plas.scheduler.log.records import CallSummary
+from plas.scheduler.state.entities import Program
+from plas.scheduler.state.history import iterate_newest_first
+from plas.scheduler.state.records import CallSummary
 
 MAX_ALIAS_COUNT = 50_000
 RESTORED_REPLY_COUNT = 8

@@ -11,8 +11,8 @@ from plas.protocol import call_keys
 from plas.protocol.call_keys import ANY_CALL, CALL_KEY_BYTES, build_call_keys
 from plas.protocol.calls import ProgramRequest, Submit
 from plas.protocol.routing import split_program_key
-from plas.scheduler.core.commits import CommitQueue
-from plas.scheduler.core.state import Program
+from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.entities import Program
 from plas.store.interface import ReadResult
 
 

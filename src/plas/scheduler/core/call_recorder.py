@@ -6,7 +6,7 @@ from itertools import islice
 from plas.protocol.calls import Call
 from plas.protocol.segments import SEGMENT_BYTES
 from plas.protocol.statistics import RecordedCall, RecordedCalls
-from plas.scheduler.core.state import OpenCall
+from plas.scheduler.state.entities import OpenCall
 
 POLL_TIMEOUT_S = 30.0
 """Wall seconds without a poll after which the shard stops recording and frees the buffer."""

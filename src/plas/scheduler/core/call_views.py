@@ -3,8 +3,8 @@
 from plas.protocol.calls import Call, Timing
 from plas.protocol.engines import SERVER_QUEUE_CAUSE, Finished
 from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
-from plas.scheduler.core.state import CallPhase, OpenCall
-from plas.scheduler.log.records import get_client_id
+from plas.scheduler.state.entities import CallPhase, OpenCall
+from plas.scheduler.state.records import get_client_id
 
 
 def describe_open_call(call: OpenCall, now: float) -> Call:

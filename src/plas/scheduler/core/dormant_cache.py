@@ -2,7 +2,7 @@
 
 from collections import OrderedDict
 
-from plas.scheduler.core.state import Program
+from plas.scheduler.state.entities import Program
 
 MAX_CACHED_BYTES = 64 << 20
 PROGRAM_OVERHEAD_BYTES = 2048

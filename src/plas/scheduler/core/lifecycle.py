@@ -12,7 +12,6 @@ from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, UNLISTED_VARIANT_CAUS
 from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
 from plas.protocol.routing import SESSION_SEPARATOR
 from plas.protocol.settings import Limits
-from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.call_recorder import CallRecorder
 from plas.scheduler.core.call_views import (
@@ -20,19 +19,16 @@ from plas.scheduler.core.call_views import (
     describe_open_call,
     get_engine_wait_s,
 )
-from plas.scheduler.core.commits import CommitQueue
-from plas.scheduler.core.history import (
-    decode_summary,
-    get_text_bytes,
-    measure_result,
-)
 from plas.scheduler.core.programs import Programs
-from plas.scheduler.core.retries import (
-    MAX_LOSS_COUNT,
-    is_recovery,
-    record_failure,
-)
-from plas.scheduler.core.state import (
+from plas.scheduler.core.submission import find_prompt_overflow
+from plas.scheduler.core.tombstones import build_tombstone
+from plas.scheduler.core.waiters import Waiters
+from plas.scheduler.log.purge import LogPurge
+from plas.scheduler.pools.pool import ModelPool
+from plas.scheduler.pools.registry import ModelPools
+from plas.scheduler.state.abandoned import AbandonedCalls
+from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.entities import (
     Attempt,
     CallPhase,
     CompletedCall,
@@ -40,14 +36,18 @@ from plas.scheduler.core.state import (
     OpenCall,
     Program,
 )
-from plas.scheduler.core.submission import find_prompt_overflow
-from plas.scheduler.core.tombstones import build_tombstone
-from plas.scheduler.core.waiters import Waiters
-from plas.scheduler.log.purge import LogPurge
-from plas.scheduler.log.records import CallSummary
-from plas.scheduler.pools.pool import ModelPool
-from plas.scheduler.pools.registry import ModelPools
-from plas.scheduler.tracing.records import build_call_trace
+from plas.scheduler.state.history import (
+    decode_summary,
+    get_text_bytes,
+    measure_result,
+)
+from plas.scheduler.state.records import CallSummary
+from plas.scheduler.state.retries import (
+    MAX_LOSS_COUNT,
+    is_recovery,
+    record_failure,
+)
+from plas.scheduler.state.trace_records import build_call_trace
 
 MAX_AVOIDED_ENGINES = 4
 

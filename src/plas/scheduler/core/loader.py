@@ -15,19 +15,19 @@ from plas.protocol.calls import (
     Unsubscribe,
 )
 from plas.protocol.routing import build_program_key, split_program_key
-from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.admission_queue import AdmissionQueue
 from plas.scheduler.core.call_index import CallIndex, decode_entries, list_call_keys
 from plas.scheduler.core.client_connections import ClientConnections
-from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.lookups import Lookups
-from plas.scheduler.core.lost_data import LOST_ROW, build_lost_program, is_program_lost
 from plas.scheduler.core.programs import Programs
-from plas.scheduler.core.reads import PendingRead, build_loss_error
-from plas.scheduler.core.state import Program
+from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.core.submission import build_read_error
 from plas.scheduler.core.waiters import Waiters
-from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.state.abandoned import AbandonedCalls
+from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.entities import Program
+from plas.scheduler.state.lost_data import LOST_ROW, build_lost_program, is_program_lost
+from plas.scheduler.state.reads import PendingRead, build_loss_error
 from plas.store.interface import (
     TOMBSTONE_STATUSES,
     ProgramStatus,

@@ -9,8 +9,8 @@ from collections.abc import Callable
 
 import msgspec
 
-from plas.scheduler.core.commits import CommitQueue, Transaction
-from plas.scheduler.core.reads import PendingRead
+from plas.scheduler.state.commits import CommitQueue, Transaction
+from plas.scheduler.state.reads import PendingRead
 from plas.store.interface import Lookup
 
 MAX_READS_PER_LOOKUP = 256

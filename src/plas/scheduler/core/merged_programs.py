@@ -11,10 +11,10 @@ from plas.protocol.call_keys import DIGEST_BYTES, hash_id, split_bytes
 from plas.protocol.calls import CancelCall, GetCall, GetPrompt, Submit
 from plas.protocol.models import find_model
 from plas.scheduler.core.call_index import get_call_digest
-from plas.scheduler.core.state import Program
 from plas.scheduler.core.submission import RequestError, list_calls_with_id
-from plas.scheduler.log.records import CallRecord, CallSummary
 from plas.scheduler.pools.registry import ModelPools
+from plas.scheduler.state.entities import Program
+from plas.scheduler.state.records import CallRecord, CallSummary
 
 CallRequest = Submit | GetCall | CancelCall | GetPrompt
 R = TypeVar("R", bound=CallRequest)

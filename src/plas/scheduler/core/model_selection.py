@@ -5,11 +5,11 @@ from itertools import chain, islice
 
 from plas.protocol.call_keys import hash_id
 from plas.protocol.calls import Submit
-from plas.scheduler.core.state import ANY_ALIAS, OpenCall, Program
 from plas.scheduler.core.submission import RequestError, iterate_records
-from plas.scheduler.log.records import CallRecord, CallSummary
 from plas.scheduler.pools.pool import ModelPool
 from plas.scheduler.pools.registry import ModelPools
+from plas.scheduler.state.entities import ANY_ALIAS, OpenCall, Program
+from plas.scheduler.state.records import CallRecord, CallSummary
 
 MAX_ALIAS_COUNT = 64
 """Limits `Program.alias_models`, which each log entry of the program repeats."""

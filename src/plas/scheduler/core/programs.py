@@ -7,14 +7,17 @@ import msgspec
 
 from plas.protocol.routing import SESSION_SEPARATOR, split_program_key
 from plas.scheduler.core.call_index import CallIndex
-from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.dormant_cache import DormantCache
-from plas.scheduler.core.history import decode_summary
-from plas.scheduler.core.host_prompts import HostPrompts
-from plas.scheduler.core.lost_data import build_lost_program, is_program_lost
-from plas.scheduler.core.state import ANY_ALIAS, PoolMember, Program
 from plas.scheduler.core.waiters import Waiters
-from plas.scheduler.log.records import (
+from plas.scheduler.log.retention_clock import RetentionClock
+from plas.scheduler.log.writer import LogWriter
+from plas.scheduler.pools.registry import ModelPools
+from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.entities import ANY_ALIAS, PoolMember, Program
+from plas.scheduler.state.history import decode_summary
+from plas.scheduler.state.host_prompts import HostPrompts
+from plas.scheduler.state.lost_data import build_lost_program, is_program_lost
+from plas.scheduler.state.records import (
     PACKED_LOCATION,
     UNRECORDED_MODEL_NAME,
     CallSummary,
@@ -22,10 +25,7 @@ from plas.scheduler.log.records import (
     ProgramRecord,
     ProgramSnapshot,
 )
-from plas.scheduler.log.retention_clock import RetentionClock
-from plas.scheduler.log.writer import LogWriter
-from plas.scheduler.pools.registry import ModelPools
-from plas.scheduler.tracing.records import build_program_trace
+from plas.scheduler.state.trace_records import build_program_trace
 from plas.store.interface import TOMBSTONE_STATUSES, ProgramStatus, StoredProgram
 
 MEAN_IDLE_HISTORY_BYTES = 64 << 10

@@ -26,17 +26,17 @@ from plas.protocol.engines import (
     Snapshot,
 )
 from plas.protocol.priority import PREEMPTED_CAUSE
-from plas.scheduler.core.hosts import HostLink, HostLinks, awaits_host
 from plas.scheduler.core.lifecycle import Lifecycle
-from plas.scheduler.core.retries import LOSS_OUTCOMES
-from plas.scheduler.core.state import Attempt, EngineHandle
-from plas.scheduler.core.streams import is_deterministic, list_started_streams
 from plas.scheduler.core.token_counts import TokenCounts
-from plas.scheduler.core.usage import UsageTotals, compute_charge_us
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.pools.pool import ModelPool
 from plas.scheduler.pools.registry import ModelPools
 from plas.scheduler.pools.sharing import EngineSharing
+from plas.scheduler.state.entities import Attempt, EngineHandle
+from plas.scheduler.state.hosts import HostLink, HostLinks, awaits_host
+from plas.scheduler.state.retries import LOSS_OUTCOMES
+from plas.scheduler.state.streams import is_deterministic, list_started_streams
+from plas.scheduler.state.usage import UsageTotals, compute_charge_us
 
 
 class ReportHandler:

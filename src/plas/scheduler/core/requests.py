@@ -9,26 +9,26 @@ from plas.protocol.calls import ProgramRequest, Wait
 from plas.protocol.engines import Poll
 from plas.protocol.routing import SESSION_SEPARATOR, build_stored_id
 from plas.scheduler.core import model_selection, submission
-from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.admission import Admission
 from plas.scheduler.core.call_index import get_call_digest
 from plas.scheduler.core.call_views import describe_open_call
-from plas.scheduler.core.commits import CommitQueue
-from plas.scheduler.core.history import decode_call, select_page
 from plas.scheduler.core.late_changes import LateChanges
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.merged_programs import resolve_call_ids
 from plas.scheduler.core.programs import Programs
-from plas.scheduler.core.prompt_read import plan_prompt_reads
-from plas.scheduler.core.reads import build_loss_error
-from plas.scheduler.core.state import OpenCall, Program, Waiter
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import RequestError
-from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from plas.scheduler.core.waiters import Waiters, build_deleted_error
-from plas.scheduler.log.records import CallSummary
 from plas.scheduler.pools.attempts import get_recorded_service_us
 from plas.scheduler.pools.registry import ModelPools
+from plas.scheduler.state.abandoned import AbandonedCalls
+from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.entities import OpenCall, Program, Waiter
+from plas.scheduler.state.history import decode_call, select_page
+from plas.scheduler.state.prompt_read import plan_prompt_reads
+from plas.scheduler.state.reads import build_loss_error
+from plas.scheduler.state.records import CallSummary
+from plas.scheduler.state.volatile_prompts import VolatilePrompts
 from plas.store.interface import ReadResults
 
 # The costs of describing an open call and of skipping a summary, in the unit of `reserve_scan`.

@@ -10,9 +10,9 @@ import msgspec
 from plas.protocol.slots import Assignment, SlotMap
 from plas.protocol.statistics import SLOWDOWN_WINDOW_S, Histogram, ProgramRejections, is_overload
 from plas.scheduler.core.call_recorder import CallRecorder
-from plas.scheduler.core.rejection_log import MAX_REJECTED_PROGRAMS, RejectionLog
-from plas.scheduler.core.state import Program
 from plas.scheduler.pools.statistics import Interval, PoolStatistics
+from plas.scheduler.state.entities import Program
+from plas.scheduler.state.rejection_log import MAX_REJECTED_PROGRAMS, RejectionLog
 
 COMMIT_BOUNDS_S = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
 MAX_RETRY_INTERVAL_S = SLOWDOWN_WINDOW_S

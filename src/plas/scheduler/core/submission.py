@@ -10,10 +10,10 @@ from plas.protocol.chat import measure_content
 from plas.protocol.segments import SEGMENT_BYTES, find_context_overflow
 from plas.protocol.settings import Limits
 from plas.scheduler.core.call_index import get_call_digest
-from plas.scheduler.core.commits import CommitQueue
-from plas.scheduler.core.history import decode_summary, iterate_newest_first
-from plas.scheduler.core.state import OpenCall, Program
-from plas.scheduler.log.records import DUPLICATE_SEPARATOR, CallRecord, CallSummary, get_client_id
+from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.entities import OpenCall, Program
+from plas.scheduler.state.history import decode_summary, iterate_newest_first
+from plas.scheduler.state.records import DUPLICATE_SEPARATOR, CallRecord, CallSummary, get_client_id
 
 # How many recent calls a full prompt can extend. A miss costs only a resend of the whole prompt.
 BASE_SEARCH_DEPTH = 64

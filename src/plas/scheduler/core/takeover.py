@@ -1,18 +1,18 @@
 """Rebuilds a live program from its snapshot, after a change of owner or a move in a resize."""
 
-from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.call_index import CallIndex
-from plas.scheduler.core.commits import CommitQueue
-from plas.scheduler.core.history import decode_summary
-from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs, restore_program
-from plas.scheduler.core.state import Attempt, CallPhase, OpenCall, Program
 from plas.scheduler.core.submission import find_call
 from plas.scheduler.log.clocks import compute_clock_shift_s, shift_times
-from plas.scheduler.log.records import ProgramSnapshot
 from plas.scheduler.pools.registry import ModelPools
+from plas.scheduler.state.abandoned import AbandonedCalls
+from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.entities import Attempt, CallPhase, OpenCall, Program
+from plas.scheduler.state.history import decode_summary
+from plas.scheduler.state.hosts import HostLinks
+from plas.scheduler.state.records import ProgramSnapshot
 
 
 class ProgramTakeover:

@@ -6,10 +6,10 @@ import msgspec
 
 from plas.protocol.calls import CountTokens, Error, TokenCount
 from plas.protocol.engines import CountPrompt, PromptCounted
-from plas.scheduler.core.commits import CommitQueue
-from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.model_selection import build_model_error
 from plas.scheduler.pools.registry import ModelPools
+from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.hosts import HostLinks
 
 COUNT_TIMEOUT_S = 20.0
 """In wall seconds. It is below the default of `gateway.outcome_timeout_s`."""

@@ -8,9 +8,9 @@ of the call index that do.
 """
 
 from plas.protocol.call_keys import build_call_keys, is_generated_call_id
-from plas.scheduler.core.history import iterate_newest_first
-from plas.scheduler.core.state import Program
-from plas.scheduler.log.records import CallRecord, CallSummary
+from plas.scheduler.state.entities import Program
+from plas.scheduler.state.history import iterate_newest_first
+from plas.scheduler.state.records import CallRecord, CallSummary
 from plas.store.interface import ProgramStatus
 
 PERMANENT_TOMBSTONE = (ProgramStatus.DELETED, b"")

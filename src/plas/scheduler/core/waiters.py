@@ -21,12 +21,12 @@ from plas.protocol.calls import (
 )
 from plas.protocol.engines import TEXT_CHANNEL, OutputDelta, Preview
 from plas.protocol.moves import Redirect
-from plas.scheduler.core.abandoned import AbandonedCalls, Abandonment
 from plas.scheduler.core.call_views import describe_open_call
-from plas.scheduler.core.commits import CommitQueue
-from plas.scheduler.core.history import measure_result
-from plas.scheduler.core.state import Attempt, OpenCall, Program, Waiter
-from plas.scheduler.log.records import get_client_id
+from plas.scheduler.state.abandoned import AbandonedCalls, Abandonment
+from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.entities import Attempt, OpenCall, Program, Waiter
+from plas.scheduler.state.history import measure_result
+from plas.scheduler.state.records import get_client_id
 
 MAX_STREAMS_PER_CALL = 16
 """Further streaming requests for one call get no previews, only the result."""

@@ -1,1 +1,1 @@
-"""The stored forms of a shard, and the writing, compaction and replay of its log."""
+"""The writing, compaction and replay of a shard's log."""

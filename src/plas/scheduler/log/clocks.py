@@ -1,6 +1,6 @@
 """Converts the times that another scheduler has stored to the clock of their new owner."""
 
-from plas.scheduler.log.records import ProgramRecord
+from plas.scheduler.state.records import ProgramRecord
 
 MAX_HANDOVER_S = 30.0
 """Wall seconds. A longer time since the writer's last stamp is a difference between the clocks, or

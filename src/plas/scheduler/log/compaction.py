@@ -10,8 +10,8 @@ from collections.abc import Iterable
 
 import msgspec
 
-from plas.scheduler.core.usage import UsageKey
-from plas.scheduler.log.records import CompactionStart
+from plas.scheduler.state.records import CompactionStart
+from plas.scheduler.state.usage import UsageKey
 
 # A compaction copies as many bytes as the commits' own entries hold, and this many in addition.
 MIN_BYTES_PER_S = 256 << 10

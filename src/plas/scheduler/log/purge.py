@@ -3,8 +3,8 @@
 import math
 
 from plas.protocol.moves import MoveOutcome, PurgeTenantText
-from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.log.writer import LogWriter
+from plas.scheduler.state.commits import CommitQueue
 
 
 class LogPurge:

@@ -7,8 +7,8 @@ from typing import Any
 import msgspec
 
 from plas.protocol.slots import SlotMap
-from plas.scheduler.core.commits import encode_record
-from plas.scheduler.log.records import CallSummary, CommitRecord, ImportPosition, ProgramRecord
+from plas.scheduler.state.commits import encode_record
+from plas.scheduler.state.records import CallSummary, CommitRecord, ImportPosition, ProgramRecord
 from plas.store.interface import TOMBSTONE_STATUSES
 
 _ENCODED_NONE = msgspec.Raw(encode_record(None))

@@ -5,10 +5,9 @@ from collections.abc import Iterable
 import msgspec
 
 from plas.protocol.usage import UsageRecord
-from plas.scheduler.core.commits import encode_record
-from plas.scheduler.core.history import decode_summary
-from plas.scheduler.core.usage import UsageKey
-from plas.scheduler.log.records import (
+from plas.scheduler.state.commits import encode_record
+from plas.scheduler.state.history import decode_summary
+from plas.scheduler.state.records import (
     CallRecord,
     CommitRecord,
     CompactionStart,
@@ -19,6 +18,7 @@ from plas.scheduler.log.records import (
     ShardRecord,
     TransferredKeysRecord,
 )
+from plas.scheduler.state.usage import UsageKey
 
 _NULL = msgspec.Raw(encode_record(None))
 

@@ -1,7 +1,7 @@
 """The clock of a shard's retention. It runs only while a client could read a result."""
 
-from plas.scheduler.log.records import Outages
 from plas.scheduler.log.replay import Replay
+from plas.scheduler.state.records import Outages
 
 MAX_TICK_S = 1.0
 """A longer interval between two ticks is a pause of the scheduler."""

@@ -5,7 +5,7 @@ the commit that reports them, so that its next owner can admit all other calls.
 """
 
 from plas.protocol.slots import SlotMapCache
-from plas.scheduler.log.records import TransferredKeysRecord
+from plas.scheduler.state.records import TransferredKeysRecord
 
 MAX_KEY_COUNT = 200_000
 

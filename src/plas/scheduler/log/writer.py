@@ -12,12 +12,15 @@ import msgspec
 from msgspec.structs import replace
 
 from plas.protocol.usage import UsageRecord
-from plas.scheduler.core.commits import RESULT_INDEX_BITS, Transaction, encode_record
-from plas.scheduler.core.history import iterate_newest_first
-from plas.scheduler.core.state import OpenCall, Program
 from plas.scheduler.log.compaction import Compaction, CompactionKey, LogLimits
 from plas.scheduler.log.exported_programs import ExportedPrograms
-from plas.scheduler.log.records import (
+from plas.scheduler.log.replay import Replay
+from plas.scheduler.log.retention_clock import RetentionClock
+from plas.scheduler.log.transferred_keys import TransferredKeys
+from plas.scheduler.state.commits import RESULT_INDEX_BITS, Transaction, encode_record
+from plas.scheduler.state.entities import OpenCall, Program
+from plas.scheduler.state.history import iterate_newest_first
+from plas.scheduler.state.records import (
     PACKED_LOCATION,
     CallRecord,
     CallUpdate,
@@ -27,9 +30,6 @@ from plas.scheduler.log.records import (
     ProgramSnapshot,
     ShardRecord,
 )
-from plas.scheduler.log.replay import Replay
-from plas.scheduler.log.retention_clock import RetentionClock
-from plas.scheduler.log.transferred_keys import TransferredKeys
 from plas.store.interface import Acquisition, Batch, ProgramStatus, PromptReference
 
 # Limits on what one commit copies, so that it stays short. Evictions happen only once per tick.

@@ -3,9 +3,9 @@
 from collections import OrderedDict
 
 from plas.policy.interface import Rejection
-from plas.scheduler.core.state import Program
 from plas.scheduler.pools.pool import ModelPool
 from plas.scheduler.pools.registry import ModelPools
+from plas.scheduler.state.entities import Program
 
 LINK_DURATION_S = 900.0
 """Model seconds for which a program that calls several models links them for its tenant."""

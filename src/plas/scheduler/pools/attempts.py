@@ -27,13 +27,13 @@ from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
 from plas.protocol.segments import SEGMENT_BYTES, count_tokens
 from plas.protocol.settings import Limits
 from plas.protocol.tiers import StoredContext
-from plas.scheduler.core.commits import CommitQueue
-from plas.scheduler.core.host_prompts import HostPrompts
-from plas.scheduler.core.hosts import HostLinks
-from plas.scheduler.core.state import Attempt, CallPhase, EngineHandle, OpenCall, Program
-from plas.scheduler.core.usage import PoolUsage
-from plas.scheduler.log.records import AttemptRecord, UnreportedAttempt
 from plas.scheduler.pools.transfers import ContextTransfers
+from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.entities import Attempt, CallPhase, EngineHandle, OpenCall, Program
+from plas.scheduler.state.host_prompts import HostPrompts
+from plas.scheduler.state.hosts import HostLinks
+from plas.scheduler.state.records import AttemptRecord, UnreportedAttempt
+from plas.scheduler.state.usage import PoolUsage
 
 # Siblings hear of the program's total once it has grown by this factor. An update per report would
 # cost a fan-out of n calls n * n messages.

@@ -6,10 +6,10 @@ from typing import Self
 from plas.protocol.balancing import ModelSummary
 from plas.protocol.engines import SIMULATED_MODEL
 from plas.protocol.settings import Limits
-from plas.scheduler.core.hosts import HostLinks, is_responsive
-from plas.scheduler.core.state import EngineHandle
-from plas.scheduler.log.records import PoolRecord
 from plas.scheduler.pools.variants import RESTART_TIMEOUT_S, PoolVariants
+from plas.scheduler.state.entities import EngineHandle
+from plas.scheduler.state.hosts import HostLinks, is_responsive
+from plas.scheduler.state.records import PoolRecord
 
 SUMMARY_TIMEOUT_S = 5.0
 """Wall seconds for which the balancer's last summary holds. They outlast its replacement."""

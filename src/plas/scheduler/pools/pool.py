@@ -8,17 +8,17 @@ import msgspec
 from plas.policy.interface import Dispatcher, PolicyFactory
 from plas.protocol.calls import Counters
 from plas.protocol.settings import Limits, PolicySettings
-from plas.scheduler.core.commits import CommitQueue
-from plas.scheduler.core.host_prompts import HostPrompts
-from plas.scheduler.core.hosts import HostLinks
-from plas.scheduler.core.state import EngineHandle, PoolMember, Program
-from plas.scheduler.core.usage import UsageTotals
-from plas.scheduler.log.records import PoolRecord
 from plas.scheduler.pools.attempts import Attempts
 from plas.scheduler.pools.engines import PoolEngines, sum_speeds
 from plas.scheduler.pools.runnable_calls import RunnableCalls
 from plas.scheduler.pools.statistics import PoolStatistics
 from plas.scheduler.pools.tenant_limits import TenantLimits
+from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.entities import EngineHandle, PoolMember, Program
+from plas.scheduler.state.host_prompts import HostPrompts
+from plas.scheduler.state.hosts import HostLinks
+from plas.scheduler.state.records import PoolRecord
+from plas.scheduler.state.usage import UsageTotals
 
 
 def sum_counters(parts: Iterable[Counters]) -> Counters:

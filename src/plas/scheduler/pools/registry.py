@@ -6,12 +6,12 @@ from collections.abc import Iterator, Mapping
 
 from plas.protocol.models import ModelEntry, ModelTable, find_model
 from plas.protocol.settings import TenantSettings
-from plas.scheduler.core.state import EngineHandle, OpenCall, PoolMember, Program
-from plas.scheduler.log.records import PoolRecord
 from plas.scheduler.log.replay import Replay
 from plas.scheduler.pools.engines import RecentMaximum
 from plas.scheduler.pools.pool import ModelPool, PoolContext
 from plas.scheduler.pools.variants import RESTART_TIMEOUT_S
+from plas.scheduler.state.entities import EngineHandle, OpenCall, PoolMember, Program
+from plas.scheduler.state.records import PoolRecord
 
 ATTACH_GRACE_S = 0.5
 """Wall seconds after a takeover for which queued calls wait for the known hosts to attach, so that

@@ -8,23 +8,23 @@ from operator import attrgetter
 from plas.policy.interface import Policy
 from plas.protocol.segments import clip_segments, count_tokens
 from plas.protocol.settings import Limits
-from plas.scheduler.core.history import (
-    ParentContexts,
-)
-from plas.scheduler.core.retries import (
-    ISOLATION_LOSS_COUNT,
-    needs_isolation,
-    record_loss,
-)
-from plas.scheduler.core.state import (
+from plas.scheduler.pools.attempts import Attempts
+from plas.scheduler.pools.engines import PoolEngines
+from plas.scheduler.state.entities import (
     Attempt,
     CallPhase,
     OpenCall,
     PoolMember,
     Program,
 )
-from plas.scheduler.pools.attempts import Attempts
-from plas.scheduler.pools.engines import PoolEngines
+from plas.scheduler.state.history import (
+    ParentContexts,
+)
+from plas.scheduler.state.retries import (
+    ISOLATION_LOSS_COUNT,
+    needs_isolation,
+    record_loss,
+)
 
 DEFERRAL_TICKS = 20
 """Outlasts the interval between a resize's requests for an export, but not its coordinator."""

@@ -14,10 +14,10 @@ from plas.protocol.balancing import (
 )
 from plas.protocol.engines import AttachEngine, DetachEngine, PoolClaim
 from plas.protocol.settings import Limits
-from plas.scheduler.core.hosts import HostLinks, is_responsive
-from plas.scheduler.core.state import CallPhase, EngineHandle, OpenCall
 from plas.scheduler.pools.pool import ModelPool
 from plas.scheduler.pools.registry import ModelPools
+from plas.scheduler.state.entities import CallPhase, EngineHandle, OpenCall
+from plas.scheduler.state.hosts import HostLinks, is_responsive
 
 FULL_CACHE_SHARE = 0.7
 """About this share of an engine's cache holds running calls when further ones start to wait."""

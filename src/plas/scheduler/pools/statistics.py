@@ -24,9 +24,9 @@ from plas.protocol.statistics import (
     is_overload,
     round_slowdown,
 )
-from plas.scheduler.core.rejection_log import MAX_REJECTED_PROGRAMS, RejectionLog
-from plas.scheduler.core.state import EngineHandle, OpenCall, Program
-from plas.scheduler.pools.program_rows import build_row, create_column_getters, estimate_slowdown
+from plas.scheduler.state.entities import EngineHandle, OpenCall, Program
+from plas.scheduler.state.program_rows import build_row, create_column_getters, estimate_slowdown
+from plas.scheduler.state.rejection_log import MAX_REJECTED_PROGRAMS, RejectionLog
 
 # By default, a wait ends in a promotion after 450 s, and the progress bound is 900 s.
 CALL_BOUNDS_S = (

@@ -8,8 +8,8 @@ from plas.policy.slots import RETRY_AFTER_S
 from plas.protocol.calls import Call
 from plas.protocol.settings import TenantSettings
 from plas.protocol.usage import UsageRecord
-from plas.scheduler.core.state import PoolMember
-from plas.scheduler.core.usage import PoolUsage
+from plas.scheduler.state.entities import PoolMember
+from plas.scheduler.state.usage import PoolUsage
 
 TOKEN_WINDOW_S = 60.0
 

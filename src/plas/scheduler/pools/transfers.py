@@ -12,7 +12,7 @@ from xxhash import xxh3_64_intdigest
 
 from plas.protocol.engines import ContextOffered, EngineCommand, LoadContext, OfferContext
 from plas.protocol.segments import SEGMENT_BYTES, count_tokens
-from plas.scheduler.core.state import EngineHandle, OpenCall
+from plas.scheduler.state.entities import EngineHandle, OpenCall
 
 MAX_PREFIX_COUNT = 200_000
 MAX_TRANSFER_COUNT = 4096

@@ -7,7 +7,7 @@ A name stays a variant after its last server has dropped it, so that the model n
 import math
 from collections.abc import Collection, Iterable, Mapping
 
-from plas.scheduler.log.records import PoolRecord
+from plas.scheduler.state.records import PoolRecord
 
 RESTART_TIMEOUT_S = 300.0
 """Wall seconds for which an engine that has left still counts, so that its restart causes no

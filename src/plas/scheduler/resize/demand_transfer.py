@@ -1,8 +1,8 @@
 """Moves demand between shards together with their slots. See journal/monitoring.md."""
 
+from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.pools.pool import ModelPool
 from plas.scheduler.pools.registry import ModelPools
-from plas.scheduler.resize.slot_guard import SlotGuard
 
 
 class DemandTransfer:

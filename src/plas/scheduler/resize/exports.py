@@ -15,22 +15,22 @@ from plas.protocol.moves import (
 )
 from plas.protocol.routing import build_program_key, split_program_key
 from plas.protocol.slots import ShardAddress
-from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.aliases import Aliases, list_aliases
 from plas.scheduler.core.call_index import CallIndex, decode_entries
-from plas.scheduler.core.commits import CommitQueue, TombstoneRange
 from plas.scheduler.core.diversions import Diversions
-from plas.scheduler.core.history import decode_summary
 from plas.scheduler.core.late_changes import LateChanges
 from plas.scheduler.core.lifecycle import Lifecycle
-from plas.scheduler.core.lost_data import LOST_ROW, is_program_lost
 from plas.scheduler.core.programs import Programs, decode_snapshot
-from plas.scheduler.core.reads import PendingRead
+from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.log.exported_programs import ExportedPrograms
 from plas.scheduler.log.purge import LogPurge
-from plas.scheduler.log.records import CallRecord, CallSummary, ImportPosition
-from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.state.abandoned import AbandonedCalls
+from plas.scheduler.state.commits import CommitQueue, TombstoneRange
+from plas.scheduler.state.history import decode_summary
+from plas.scheduler.state.lost_data import LOST_ROW, is_program_lost
+from plas.scheduler.state.reads import PendingRead
+from plas.scheduler.state.records import CallRecord, CallSummary, ImportPosition
 from plas.store.interface import (
     TOMBSTONE_STATUSES,
     ProgramStatus,

@@ -7,18 +7,18 @@ import msgspec
 
 from plas.protocol.moves import ImportProgram, MoveOutcome, ProgramPage
 from plas.protocol.routing import split_program_key
-from plas.scheduler.core.commits import CommitQueue, encode_record
 from plas.scheduler.core.diversions import Diversions
-from plas.scheduler.core.history import decode_call, decode_summary
-from plas.scheduler.core.lost_data import LOST_PROMPT_LOCATION, LOST_RESULT_ID, LOST_ROW
 from plas.scheduler.core.programs import Programs, decode_snapshot
-from plas.scheduler.core.reads import PendingRead
+from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.log.clocks import compute_clock_shift_s
-from plas.scheduler.log.records import ImportRecord, ProgramSnapshot
 from plas.scheduler.pools.registry import ModelPools
 from plas.scheduler.resize.exports import reply_not_ready
-from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.state.commits import CommitQueue, encode_record
+from plas.scheduler.state.history import decode_call, decode_summary
+from plas.scheduler.state.lost_data import LOST_PROMPT_LOCATION, LOST_RESULT_ID, LOST_ROW
+from plas.scheduler.state.reads import PendingRead
+from plas.scheduler.state.records import ImportRecord, ProgramSnapshot
 from plas.store.interface import ProgramStatus, ReadProgram, ReadResult, StoredProgram
 
 NO_LOCATION = (0, 0, 0)

@@ -10,12 +10,12 @@ from itertools import filterfalse
 from plas.protocol.calls import ProgramRequest
 from plas.protocol.moves import MoveOutcome, PurgeStalePrograms
 from plas.protocol.routing import build_program_key
-from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs
-from plas.scheduler.core.reads import PendingRead
+from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.resize.exports import LISTED_KEY_COUNT, Exporter, build_row_read
-from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.reads import PendingRead
 from plas.store.interface import ReadProgramKeys, ReadResult
 
 

@@ -11,10 +11,10 @@ from plas.protocol.balancing import BalancerReply, LoadReport
 from plas.runtime.config import ClusterConfig
 from plas.scheduler.balancing.balancer import Balancer
 from plas.scheduler.balancing.link import BalancerLink, Candidate, list_candidates
-from plas.scheduler.core.shard import Shard
 from plas.scheduler.pools.engines import SUMMARY_TIMEOUT_S
 from plas.scheduler.server.peers import Peers
 from plas.scheduler.server.slot_maps import StoredSlotMap
+from plas.scheduler.shard import Shard
 
 logger = logging.getLogger(__name__)
 

@@ -36,8 +36,7 @@ from plas.protocol.wire import (
 )
 from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
-from plas.scheduler.core.shard import Shard
-from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.server.balancing import BalancingDriver
 from plas.scheduler.server.clock import WallClock
 from plas.scheduler.server.departures import DepartureTracker
@@ -53,6 +52,7 @@ from plas.scheduler.server.pipeline import (
 from plas.scheduler.server.server_assigner import ServerAssigner
 from plas.scheduler.server.slot_maps import StoredSlotMap
 from plas.scheduler.server.stats_reply import build_stats
+from plas.scheduler.shard import Shard
 from plas.scheduler.tracing.sender import TraceSender
 from plas.store.interface import (
     Acquisition,

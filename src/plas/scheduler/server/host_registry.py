@@ -6,7 +6,7 @@ from typing import NamedTuple
 from plas.protocol import rpc
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S, HOST_TIMEOUT_S
 from plas.protocol.wire import HostSummary
-from plas.scheduler.log.records import LostHost
+from plas.scheduler.state.records import LostHost
 
 MISSING_HOST_RETENTION_S = 1800.0
 """Wall seconds after its last ping for which even a replaced host counts as missing."""

@@ -5,8 +5,8 @@ from collections.abc import Mapping
 from contextlib import suppress
 
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
-from plas.scheduler.core.shard import Shard
 from plas.scheduler.server.slot_maps import StoredSlotMap
+from plas.scheduler.shard import Shard
 from plas.store.interface import StoreUnavailableError
 from plas.store.rollback import RollbackDetector
 

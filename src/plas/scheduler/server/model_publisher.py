@@ -10,7 +10,7 @@ from plas.protocol.slots import SlotMap
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.models import plan_model_table
 from plas.runtime.reload import check_implicit_retirement
-from plas.scheduler.core.shard import Shard
+from plas.scheduler.shard import Shard
 
 logger = logging.getLogger(__name__)
 

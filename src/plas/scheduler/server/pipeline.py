@@ -8,7 +8,7 @@ from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 
 from plas.scheduler.core.lookups import PendingLookup
-from plas.scheduler.core.shard import Shard
+from plas.scheduler.shard import Shard
 from plas.store.interface import Batch, CommitStatus, Lookup, Outcome, Store, StoreUnavailableError
 
 # A commit spends most of its time waiting for the network, the disk and the standbys, in which the

@@ -8,8 +8,8 @@ from plas.protocol.statistics import (
     ProgramRankings,
     ProgramRow,
 )
-from plas.scheduler.core.shard import Shard
-from plas.scheduler.pools.program_rows import build_row, create_column_getters
+from plas.scheduler.shard import Shard
+from plas.scheduler.state.program_rows import build_row, create_column_getters
 
 
 def rank_programs(shard: Shard, query: ProgramQuery, now: float) -> ProgramRankings:

@@ -27,14 +27,14 @@ from plas.protocol.statistics import (
     round_slowdown,
 )
 from plas.protocol.tiers import sum_tiers
-from plas.scheduler.core.hosts import HostLink, is_responsive
-from plas.scheduler.core.shard import Shard
-from plas.scheduler.core.state import EngineHandle
 from plas.scheduler.pools.engines import sum_speeds
 from plas.scheduler.pools.pool import ModelPool, sum_counters
-from plas.scheduler.pools.program_rows import estimate_open_slowdown, estimate_slowdown
 from plas.scheduler.pools.statistics import Interval, get_size_group
 from plas.scheduler.server.program_ranking import rank_programs
+from plas.scheduler.shard import Shard
+from plas.scheduler.state.entities import EngineHandle
+from plas.scheduler.state.hosts import HostLink, is_responsive
+from plas.scheduler.state.program_rows import estimate_open_slowdown, estimate_slowdown
 
 MAX_SAMPLED_PROGRAMS = 1000
 STORE_TIMEOUT_S = 2.0

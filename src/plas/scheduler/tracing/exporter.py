@@ -12,7 +12,7 @@ import msgspec
 from opentelemetry.sdk.trace.export import BatchSpanProcessor
 
 from plas.runtime.logs import configure_logging
-from plas.scheduler.tracing.records import TraceRecord
+from plas.scheduler.state.trace_records import TraceRecord
 from plas.scheduler.tracing.sender import EXPORTER_GROUP
 from plas.scheduler.tracing.spans import SpanBuilder
 

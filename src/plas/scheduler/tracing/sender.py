@@ -11,7 +11,7 @@ from importlib.metadata import entry_points
 
 import msgspec
 
-from plas.scheduler.tracing.records import TraceRecord
+from plas.scheduler.state.trace_records import TraceRecord
 
 SEND_INTERVAL_S = 0.25
 MAX_BUFFERED_BYTES = 8 << 20

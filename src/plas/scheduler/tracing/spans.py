@@ -12,7 +12,7 @@ from opentelemetry.sdk.trace.id_generator import RandomIdGenerator
 from opentelemetry.sdk.trace.sampling import Decision
 from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapPropagator
 
-from plas.scheduler.tracing.records import CallTrace, ProgramTrace, TraceRecord
+from plas.scheduler.state.trace_records import CallTrace, ProgramTrace, TraceRecord
 
 _propagator = TraceContextTextMapPropagator()
 

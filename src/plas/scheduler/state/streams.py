@@ -6,7 +6,7 @@ Another request starts from the beginning, and repeats that output only if it is
 import msgspec
 
 from plas.protocol.engines import Sampling
-from plas.scheduler.core.state import Attempt, Waiter
+from plas.scheduler.state.entities import Attempt, Waiter
 
 
 class _SamplingOptions(msgspec.Struct):

@@ -11,13 +11,13 @@ import msgspec
 
 from plas.protocol.calls import PromptPart
 from plas.protocol.engines import Dispatch, DropPrompts
-from plas.scheduler.core.commits import CommitQueue, encode_record
-from plas.scheduler.core.history import iterate_ancestors
-from plas.scheduler.core.hosts import HostLink, HostLinks
-from plas.scheduler.core.prompt_cache import PromptCache, measure_parts
-from plas.scheduler.core.prompt_read import plan_prompt_reads
-from plas.scheduler.core.state import OpenCall, Program
-from plas.scheduler.core.volatile_prompts import VolatilePrompts
+from plas.scheduler.state.commits import CommitQueue, encode_record
+from plas.scheduler.state.entities import OpenCall, Program
+from plas.scheduler.state.history import iterate_ancestors
+from plas.scheduler.state.hosts import HostLink, HostLinks
+from plas.scheduler.state.prompt_cache import PromptCache, measure_parts
+from plas.scheduler.state.prompt_read import plan_prompt_reads
+from plas.scheduler.state.volatile_prompts import VolatilePrompts
 
 
 class _SentPrompts(msgspec.Struct, gc=False):

@@ -4,8 +4,8 @@ import msgspec
 
 from plas.protocol.calls import Call, CallStatus, Timing
 from plas.protocol.routing import get_public_id
-from plas.scheduler.core.state import OpenCall, Program
-from plas.scheduler.pools.program_rows import estimate_slowdown
+from plas.scheduler.state.entities import OpenCall, Program
+from plas.scheduler.state.program_rows import estimate_slowdown
 
 
 class _Record(msgspec.Struct, array_like=True, tag=True, gc=False):

@@ -7,7 +7,7 @@ from functools import partial
 import msgspec
 
 from plas.protocol.calls import Error
-from plas.scheduler.core.lost_data import needs_lost_value
+from plas.scheduler.state.lost_data import needs_lost_value
 from plas.store.interface import MAX_READ_BYTES, Read, ReadResult
 
 MIN_READ_BYTES = 4096

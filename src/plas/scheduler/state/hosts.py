@@ -18,9 +18,9 @@ from plas.protocol.settings import (
     HOST_TIMEOUT_S,
     STARTED_STREAM_TIMEOUT_S,
 )
-from plas.scheduler.core.commits import CommitQueue, Transaction
-from plas.scheduler.core.state import Attempt, EngineHandle
-from plas.scheduler.core.streams import list_started_streams
+from plas.scheduler.state.commits import CommitQueue, Transaction
+from plas.scheduler.state.entities import Attempt, EngineHandle
+from plas.scheduler.state.streams import list_started_streams
 
 # Generations and attempt IDs hold the epoch above this many bits, so they rise across takeovers.
 EPOCH_SHIFT = 40

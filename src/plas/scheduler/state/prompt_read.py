@@ -6,9 +6,9 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from plas.protocol.calls import PromptPart
-from plas.scheduler.core.history import decode_call, iterate_ancestors
-from plas.scheduler.core.state import Program
-from plas.scheduler.log.records import CallRecord, CallSummary
+from plas.scheduler.state.entities import Program
+from plas.scheduler.state.history import decode_call, iterate_ancestors
+from plas.scheduler.state.records import CallRecord, CallSummary
 from plas.store.interface import Read, ReadPrompts, ReadResults
 
 T = TypeVar("T")

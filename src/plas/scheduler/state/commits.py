@@ -9,10 +9,10 @@ from plas.protocol.calls import AnyReply, Call, TextDelta, TextDeltas
 from plas.protocol.engines import CommandFrame, HostCommand
 from plas.protocol.routing import split_program_key
 from plas.protocol.usage import UsageRecord
-from plas.scheduler.core.reads import PendingRead, ReadQueue
-from plas.scheduler.core.state import Program, Waiter
-from plas.scheduler.log.records import PACKED_LOCATION, CallRecord, CallSummary, PromptLocation
-from plas.scheduler.tracing.records import TraceRecord
+from plas.scheduler.state.entities import Program, Waiter
+from plas.scheduler.state.reads import PendingRead, ReadQueue
+from plas.scheduler.state.records import PACKED_LOCATION, CallRecord, CallSummary, PromptLocation
+from plas.scheduler.state.trace_records import TraceRecord
 from plas.store.interface import (
     MAX_READ_BYTES,
     TOMBSTONE_STATUSES,

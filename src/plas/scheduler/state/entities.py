@@ -7,7 +7,7 @@ import msgspec
 from plas.protocol.calls import PromptKey, Wait
 from plas.protocol.engines import WHOLE_ENGINE, EngineShare, EngineSpec, EngineStatus
 from plas.protocol.tiers import StoredContext
-from plas.scheduler.log.records import (
+from plas.scheduler.state.records import (
     AbandonmentRecord,
     AttemptRecord,
     CallRecord,

@@ -1,7 +1,7 @@
 """Checks that a shard's containers agree with each other. Only tests call this."""
 
-from plas.scheduler.core.shard import Shard
-from plas.scheduler.core.state import CallPhase, OpenCall, PoolMember, Program
+from plas.scheduler.shard import Shard
+from plas.scheduler.state.entities import CallPhase, OpenCall, PoolMember, Program
 
 
 def validate_state(shard: Shard) -> None:

@@ -12,7 +12,7 @@ from plas.protocol.statistics import (
     TenantRejections,
     get_tenant_entry,
 )
-from plas.scheduler.core.state import Program
+from plas.scheduler.state.entities import Program
 
 INTERVAL_S = 60
 MAX_REJECTED_PROGRAMS = 50_000

@@ -7,8 +7,8 @@ import msgspec
 
 from plas.protocol.calls import Call
 from plas.protocol.segments import count_tokens
-from plas.scheduler.core.state import Program
-from plas.scheduler.log.records import CallRecord, CallSummary
+from plas.scheduler.state.entities import Program
+from plas.scheduler.state.records import CallRecord, CallSummary
 
 MAX_PAGE_BYTES = 1 << 20
 RESULT_OVERHEAD_BYTES = 256

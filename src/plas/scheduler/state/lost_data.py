@@ -5,7 +5,7 @@ would let a call run again.
 """
 
 from plas.protocol.routing import split_program_key
-from plas.scheduler.core.state import Program
+from plas.scheduler.state.entities import Program
 from plas.store.interface import ProgramStatus, Read, ReadPrompts, ReadResults, StoredProgram
 
 LOST_ROW = (ProgramStatus.DORMANT, b"")

@@ -6,7 +6,7 @@ from collections.abc import Container
 import msgspec
 
 from plas.protocol.calls import PromptPart
-from plas.scheduler.core.state import OpenCall, Program
+from plas.scheduler.state.entities import OpenCall, Program
 
 ENTRY_OVERHEAD_BYTES = 256
 

@@ -6,7 +6,7 @@ from typing import Any
 
 from plas.protocol.routing import get_public_id
 from plas.protocol.statistics import ProgramRow
-from plas.scheduler.core.state import CallPhase, OpenCall, Program
+from plas.scheduler.state.entities import CallPhase, OpenCall, Program
 
 MAX_REPORT_INTERVAL_S = 60.0
 """A call that generates tokens reports its progress within this time."""

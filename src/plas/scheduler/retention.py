@@ -3,16 +3,16 @@
 from functools import partial
 from itertools import islice
 
-from plas.scheduler.core.commits import CommitQueue
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.loader import ProgramLoader
 from plas.scheduler.core.programs import Programs, restore_dormant_program
-from plas.scheduler.core.reads import PendingRead
+from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.core.tombstones import PERMANENT_TOMBSTONE
 from plas.scheduler.log.purge import LogPurge
 from plas.scheduler.log.retention_clock import RetentionClock
 from plas.scheduler.resize.exports import Exporter
-from plas.scheduler.resize.slot_guard import SlotGuard
+from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.reads import PendingRead
 from plas.store.interface import ProgramStatus, ReadExpired, ReadResult, StoredProgram
 
 EXPIRY_BATCH_SIZE = 200

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from plas.protocol.calls import Call, GetUsage, GetUsageHistory
 from plas.protocol.engines import Finished
 from plas.protocol.usage import DAY_S, TenantUsage, UsageRecord, select_latest
-from plas.scheduler.core.commits import CommitQueue
-from plas.scheduler.log.records import UnreportedAttempt
+from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.records import UnreportedAttempt
 
 UsageKey = tuple[int, str]
 """The `origin` and `tenant` of a `UsageRecord`."""

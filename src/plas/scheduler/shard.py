@@ -32,32 +32,24 @@ from plas.protocol.moves import (
     ResizeRequest,
 )
 from plas.protocol.settings import Limits, PolicySettings, TenantSettings
-from plas.scheduler.core.abandoned import AbandonedCalls
 from plas.scheduler.core.admission import Admission
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.call_index import CallIndex
-from plas.scheduler.core.commits import CommitQueue, Ready, Transaction
 from plas.scheduler.core.diversions import Diversions
-from plas.scheduler.core.host_prompts import HostPrompts
-from plas.scheduler.core.hosts import HostLinks
 from plas.scheduler.core.late_changes import LateChanges
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.loader import ProgramLoader
 from plas.scheduler.core.lookups import Lookups, PendingLookup
 from plas.scheduler.core.programs import Programs
-from plas.scheduler.core.prompt_cache import PromptCache
 from plas.scheduler.core.reports import ReportHandler
 from plas.scheduler.core.requests import RequestHandler
-from plas.scheduler.core.retention import Retention
+from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.takeover import ProgramTakeover
 from plas.scheduler.core.token_counts import TokenCounts
-from plas.scheduler.core.usage import UsageTotals
-from plas.scheduler.core.volatile_prompts import VolatilePrompts
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.log.compaction import LogLimits
 from plas.scheduler.log.purge import LogPurge
-from plas.scheduler.log.records import LostHost, ShardRecord
 from plas.scheduler.log.replay import Replay
 from plas.scheduler.log.retention_clock import RetentionClock
 from plas.scheduler.log.writer import LogWriter
@@ -67,9 +59,17 @@ from plas.scheduler.pools.sharing import EngineSharing
 from plas.scheduler.resize.demand_transfer import DemandTransfer
 from plas.scheduler.resize.exports import Exporter
 from plas.scheduler.resize.imports import Importer
-from plas.scheduler.resize.slot_guard import SlotGuard
 from plas.scheduler.resize.stale_programs import StalePrograms
-from plas.scheduler.tracing.records import TraceRecord
+from plas.scheduler.retention import Retention
+from plas.scheduler.state.abandoned import AbandonedCalls
+from plas.scheduler.state.commits import CommitQueue, Ready, Transaction
+from plas.scheduler.state.host_prompts import HostPrompts
+from plas.scheduler.state.hosts import HostLinks
+from plas.scheduler.state.prompt_cache import PromptCache
+from plas.scheduler.state.records import LostHost, ShardRecord
+from plas.scheduler.state.trace_records import TraceRecord
+from plas.scheduler.state.usage import UsageTotals
+from plas.scheduler.state.volatile_prompts import VolatilePrompts
 from plas.store.interface import Acquisition, Batch, ReadResult
 
 

@@ -2,7 +2,7 @@
 
 from plas.protocol.engines import OVERLOAD_STATUSES, SERVER_QUEUE_CAUSE, Finished
 from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
-from plas.scheduler.core.state import OpenCall
+from plas.scheduler.state.entities import OpenCall
 
 MAX_SERVER_ERRORS = 3
 """A call fails once healthy servers have answered it with an error this many times."""

@@ -8,10 +8,10 @@ eviction are all just misses. See journal/volatile-prompts.md.
 import msgspec
 
 from plas.protocol.calls import Error, Prompt, PromptNeeded, PromptPart
-from plas.scheduler.core.abandoned import RETRY_WINDOW_S, AbandonedCalls
-from plas.scheduler.core.commits import CommitQueue
-from plas.scheduler.core.prompt_cache import PromptCache, measure_parts
-from plas.scheduler.core.state import Attempt, OpenCall, Waiter
+from plas.scheduler.state.abandoned import RETRY_WINDOW_S, AbandonedCalls
+from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.entities import Attempt, OpenCall, Waiter
+from plas.scheduler.state.prompt_cache import PromptCache, measure_parts
 
 SUPPLY_TIMEOUT_S = 10.0
 """Wall seconds for which an attempt can occupy its engine without a prompt. They count from the

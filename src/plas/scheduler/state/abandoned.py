@@ -20,10 +20,10 @@ from enum import Enum
 import msgspec
 
 from plas.protocol.calls import Submit
-from plas.scheduler.core.commits import CommitQueue
-from plas.scheduler.core.history import decode_summary
-from plas.scheduler.core.state import OpenCall, Program, Waiter
-from plas.scheduler.log.records import AbandonmentRecord, CallSummary
+from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.entities import OpenCall, Program, Waiter
+from plas.scheduler.state.history import decode_summary
+from plas.scheduler.state.records import AbandonmentRecord, CallSummary
 
 RETRY_WINDOW_S = 60.0
 """Wall seconds after its abandonment in which a retry can join a call."""
