@@ -77,3 +77,17 @@ Each row is one seed on `shared-cache-ssd`, from before the last change of the s
 
 The separation costs throughput in a small pool under overload: on 2 engines at 0.68, `swing` had a p99 of 3.1 instead of 4.0, but a mean completion time of 439 instead of 295 s.
 Beyond its capacity, Claude Code slows down before any program is rejected (over 20 at 0.60 on 8 engines), because a queued call costs admission only a load.
+
+## A repeat on other seeds
+
+The rules for long outputs and floods changed after the first final runs, so the main rows ran again. Both sets have twelve periods and no rejection.
+
+| Preset and policy | Load | Seeds 301 to 303 | Seeds 401 to 403, at 355ccced |
+|---|---|---|---|
+| `shared-cache-ssd`, `plas` | 0.50 | 2.44 to 2.59 | 2.52, 2.52, 2.59 |
+| `shared-cache`, `plas` | 0.35 | 2.10 to 2.24 | 2.21, 2.14, 2.24 |
+| `shared-cache-ssd`, `fcfs` | 0.25 | | 3.97, 2.86, 5.67 |
+| `shared-cache-ssd`, `thunderagent` | 0.25 | | 5.89, 3.94, 3.85 |
+
+The baselines' rows at 0.20 precede the store's write at the end of a prefill, and were not repeated. The score hides a long tail: on
+`shared-cache`, seed 401 has a p99.9 of 15, and a p99 of 69 in its worst minute of arrivals.
