@@ -17,10 +17,11 @@ a request only after 4 s of silence on all connections, which missed pauses, sho
 
 A deletion, finish or cancellation is idempotent unless its resubmission found no target, so the owner remembers only
 those misses, for 4,096 programs. The last step of a tenant's deletion counts as a miss of the whole tenant.
+A call's miss affects only that call. When it counted for its program, a finish got 503 beside a cancellation of an unknown call.
+I first blamed a delayed announcement for that, and the test failed again.
 
 The gateway converts the arrival time to the clock of whichever owner it sends to, using the least delayed of
-that owner's last eight announcements. The delay makes the stamp too early, which can only cause a needless 503. With the last
-announcement alone, one of 1,000 random requests got it on an overloaded machine. So no clocks
+that owner's last eight announcements. The delay makes the stamp too early, which can only cause a needless 503. So no clocks
 need to agree, and the gateway needs no connection at the arrival. For the next owner, the log holds the retention clock
 at the last miss. That clock runs no faster than real time, so the error is again on the safe side.
 

@@ -42,6 +42,16 @@ def test_miss_of_another_program_rejects_nothing(harness):
     assert harness.send(calls.DeleteProgram, arrived_at=harness.now - 1)[0].status == "deleted"
 
 
+@pytest.mark.parametrize("change", CHANGES)
+def test_miss_of_a_call_rejects_only_the_changes_of_that_call(harness, change):
+    harness.submit("c0")
+    assert harness.send(calls.CancelCall, "c1")[0].code == "call_not_found"
+    harness.submit("c1")
+    arrived_at = harness.now - 1
+    assert harness.send(calls.CancelCall, "c1", arrived_at=arrived_at)[0].code == "outcome_unknown"
+    assert not isinstance(harness.send(*change, arrived_at=arrived_at)[0], calls.Error)
+
+
 def test_completed_deletion_of_a_tenant_rejects_an_earlier_one(build_harness, monkeypatch):
     patch_slot_guard(monkeypatch)
     harness = build_harness()

@@ -93,7 +93,7 @@ class RequestHandler:
             error.__traceback__ = None  # It can form a cycle with a frame that holds the request.
             is_miss = error.code in ("program_not_found", "call_not_found")
             if is_miss and isinstance(request, calls.ChangeRequest):
-                self._late_changes.record_miss(program.key, now)
+                self._late_changes.record_missed_change(request, now)
             self._commits.add_reply(peer, error.build_reply(request.request_id))
 
     def _answer_from_tombstone(self, peer: int, request: ProgramRequest, program: Program) -> None:
