@@ -1,0 +1,87 @@
+"""The committed description of each protocol version, and the rules between two of them."""
+
+import re
+import tomllib
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+DIRECTORY = Path(__file__).parent
+COMMAND = "python -m tests.formats"
+GATES: dict[str, str] = {}
+"""By the key of each addition since the previous protocol version, the file below `src/plas` that
+withholds it until finalization. A struct's key covers its fields. For a removal, that file is the
+one whose gate has ended the use in the previous version."""
+GATE_PATTERN = re.compile(r"get_fleet_version\(|schema_version")
+
+
+@dataclass
+class Snapshot:
+    release: str
+    """The first release with these formats."""
+    entries: dict[str, str]
+
+
+def read_release() -> str:
+    return tomllib.loads((DIRECTORY.parents[1] / "pyproject.toml").read_text())["project"][
+        "version"
+    ]
+
+
+def read_snapshot(version: int) -> Snapshot | None:
+    if not (path := DIRECTORY / f"protocol-{version}.txt").exists():
+        return None
+    header, *lines = path.read_text().splitlines()
+    return Snapshot(header.split()[-1], dict(line.partition("\t")[::2] for line in lines))
+
+
+def write_snapshot(version: int, entries: dict[str, str]) -> None:
+    lines = [f"# Written by `{COMMAND}` for release {read_release()}"]
+    lines += (f"{key}\t{text}".rstrip() for key, text in entries.items())
+    (DIRECTORY / f"protocol-{version}.txt").write_text("\n".join(lines) + "\n")
+
+
+def list_differences(old: dict[str, str], new: dict[str, str]) -> list[str]:
+    return [
+        f"{key}: {old.get(key, '(absent)')} -> {new.get(key, '(absent)')}"
+        for key in sorted(old.keys() | new.keys())
+        if old.get(key) != new.get(key)
+    ]
+
+
+def iterate_violations(
+    old: dict[str, str], new: dict[str, str], gates: dict[str, str], source_directory: Path
+) -> Iterator[str]:
+    """Describe each change from `old` to `new` that a rolling upgrade would not survive."""
+    for key in sorted(old.keys() | new.keys()):
+        kind, parent = key.partition(".")[0], _get_parent(key)
+        if kind == "routines" or (parent and (parent in old) != (parent in new)):
+            continue  # Routines change with the migration, and a parent covers its parts.
+        if key in old and key in new:
+            if _omit_legacy_prefix(old[key]) != _omit_legacy_prefix(new[key]):
+                yield f"{key} has changed from `{old[key]}` to `{new[key]}`; add a new one instead"
+        elif key in old and (kind == "migration" or re.search(r"\.\d+$", key)):
+            yield f"{key} is removed, but released data has it; keep it, even if unused"
+        elif kind == "migration":
+            continue
+        elif parent and "|" not in key and " = " not in new.get(key, old.get(key, "")):
+            yield f"{key} needs a default, because the messages of one release lack it"
+        elif key in new and parent and "|" not in key and "closed" in old[parent]:
+            yield f"{key} is new, but the previous release rejects unknown fields of {parent}"
+        elif key not in gates:
+            yield f"{key} has no gate; add one, and name its file in `GATES` of snapshots.py"
+        elif not GATE_PATTERN.search((source_directory / gates[key]).read_text()):
+            yield f"the gate of {key}, {gates[key]}, does not check the fleet version"
+
+
+def _get_parent(key: str) -> str:
+    """Return the union of an alternative, the struct of a field, or else an empty string."""
+    if "|" in key:
+        return key.partition("|")[0]
+    is_field = key.count(".") > 1 and not key.startswith("migration.")
+    return key.rpartition(".")[0] if is_field else ""
+
+
+def _omit_legacy_prefix(description: str) -> str:
+    """An unused position gets this prefix. Another new name cannot be told from a reordering."""
+    return description.removeprefix("legacy_")
