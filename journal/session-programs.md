@@ -61,9 +61,15 @@ A rejected program keeps its record, so its retry goes to the first session's sh
 ## After a restore
 
 A hit needs no confirmation only while no record is lost. Cells are backed up at different times, so any restore can lose one. A request without
-the header then started a second program of that ID, while follow-ups with the header continued the first, and new calls had two results.
-The slot map now notes such a recovery, after which no request guesses, and any call with the header writes a missing record again.
+the header then started a second program of that ID, and a deletion got 404. `plas recover` therefore rebuilds the records: it lists the
+keys of every store, and adds the missing records to the held stores before it releases the first one.
 
-That makes the program single again, but a retry without the header can still run a call whose result the other cell has. A recovery cannot
-rebuild the records, because live programs are only in the logs of stores that keep serving. The recovered shards would have to ask all others
-for their stored IDs before they treat an ID as new.
+- **Live programs.** They were only in the logs of stores that keep serving. A program with a stored ID now gets an empty row in its first
+  commit, as a reloaded program does. Replaying a log that its owner trims meanwhile would have needed a third kind of log read.
+- **Requests on their way.** One can have read its record before the loss, and start its program after the scan; a batch program can wait for
+  minutes. It carries the gateway's map version, and a shard that knows a later recovery answers 503. The command fences the intact owners before the scan,
+  so that none lacks that map. It spares a fleet without any stored ID the takeovers, which leaves a window of one heartbeat for the first such program.
+- **An ID that is taken** keeps its row. That needs an undone restore, and a client that changed its header between the two histories.
+
+The first remedy was a permanent flag in the slot map, after which no request guessed. It kept new calls single, but retries without the header still
+ran twice, and every later request of such a program needed two cells.

@@ -4,15 +4,18 @@ import asyncio
 import json
 import random
 from functools import partial
+from itertools import product
 
 import pytest
 
+from plas.admin import forwarding
 from plas.admin.resize import Coordinator
 from plas.gateway.owners import Owners
 from plas.protocol.routing import locate_program
 from plas.scheduler.core.programs import restore_dormant_program
 from plas.store.interface import ProgramStatus, StoredProgram
 from tests.fault_simulation.fleet import checks
+from tests.fault_simulation.fleet.event_loop import Process
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.fleet.http_client import HttpClient
 from tests.fault_simulation.test_cell_outage import start_request
@@ -185,49 +188,69 @@ def test_former_shard_of_a_moved_record_does_not_write_it_again(start_fleet, mon
     assert program_id not in fleet.list_stored_ids(0)
 
 
-def lose_forwarding_record(fleet, api):
-    """Return the response to a first call whose record a restore has lost."""
-    backup_path = fleet.back_up(0)
-    response = run_call(fleet, api, "c0", SESSION)
+def restore_first_cell(fleet, backup_path):
     fleet.stop(0, ["store", "scheduler"])
     fleet.restore(0, backup_path)
     fleet.start(0, ["store"])
     fleet.recover()
     fleet.simulation.run_for(5)
-    return response
 
 
-@pytest.mark.parametrize("first_session", [SESSION, None])
-def test_new_call_has_one_result_after_the_loss_of_the_record(start_fleet, first_session):
+def give_up_first_cell(fleet, _backup_path):
+    fleet.stop(0)
+    fleet.gateway_cell = 1
+    fleet.recover(lost_cells=[0])
+    fleet.simulation.run_for(5)
+
+
+@pytest.mark.parametrize("lose_records", [restore_first_cell, give_up_first_cell])
+def test_recovery_rebuilds_the_record_of_every_program(start_fleet, monkeypatch, lose_records):
+    monkeypatch.setattr(forwarding, "PAGE_KEY_COUNT", 2)
     fleet = start_fleet(2)
-    lose_forwarding_record(fleet, "native")
-    fleet.resize(2, 2)
-    if first_session is None:
-        run_call(fleet, "native", "c0")
-    responses = [
-        run_call(fleet, "native", "c1", session, parent="c0") for session in (SESSION, None)
-    ]
-    assert responses[0].body == responses[1].body
-    read_ledger(fleet)
-    assert len(checks.read_ledgers(fleet.ledger_directory)["t", "c1"][PROGRAM_ID]) == 1
-    deletion = Request("DELETE", PROGRAM_PATH, {"x-session-id": SESSION})
-    assert send_request(fleet, deletion).status == 200
-    assert [read_program(fleet, session).status for session in (SESSION, None)] == [410, 410]
+    backup_path = fleet.back_up(0)
+    live_id, finished_id, deleted_id = list_names("p", 0)[:3]
+    expected_bodies = {
+        program_id: run_call(fleet, "chat", "c0", SESSION, program_id).body
+        for program_id in (live_id, finished_id, deleted_id)
+    }
+    send_request(fleet, Request("POST", f"/v1/programs/{finished_id}/finish"))
+    send_request(fleet, Request("DELETE", f"/v1/programs/{deleted_id}"))
+    lose_records(fleet, backup_path)
+    for program_id in (live_id, finished_id):
+        assert run_call(fleet, "chat", "c0", None, program_id).body == expected_bodies[program_id]
+        assert send_request(fleet, Request("DELETE", f"/v1/programs/{program_id}")).status == 200
+    for program_id, session in product(expected_bodies, (None, SESSION, OTHER_SESSION)):
+        assert send_request(fleet, build_call("chat", "c0", session, program_id)).status == 410
 
 
-def test_session_finds_its_program_after_the_loss_of_the_record(start_fleet):
+def test_rebuilt_record_moves_with_its_slot_and_follow_ups_skip_it(start_fleet):
     fleet = start_fleet(2)
-    expected_body = lose_forwarding_record(fleet, "native").body
-    assert read_program(fleet, SESSION, f"{PROGRAM_PATH}/calls/c0").body == expected_body
-    for session in (SESSION, None):
-        assert run_call(fleet, "native", "c0", session).body == expected_body
+    backup_path = fleet.back_up(0)
+    run_call(fleet, "native", "c0", SESSION)
+    restore_first_cell(fleet, backup_path)
+    fleet.stop(0, ["scheduler"])
+    expected_body = run_call(fleet, "native", "c1", SESSION, parent="c0").body
+    fleet.start(0, ["scheduler"])
+    fleet.resize(1, 2)
+    assert run_call(fleet, "native", "c1", parent="c0").body == expected_body
 
 
-@pytest.mark.xfail(strict=True, reason="a recovery does not rebuild forwarding records")
-def test_retry_without_its_session_runs_once_after_the_loss_of_the_record(start_fleet):
+def test_request_that_was_forwarded_before_a_recovery_renews_its_record(start_fleet, monkeypatch):
     fleet = start_fleet(2)
-    expected_body = lose_forwarding_record(fleet, "chat").body
-    assert run_call(fleet, "chat", "c0").body == expected_body
+    fleet.gateway_cell, backup_path, delayed = 1, fleet.back_up(0), []
+    with monkeypatch.context() as patches:
+        patches.setattr(Owners, "_reroute", lambda *arguments: delayed.append(arguments))
+        client = HttpClient(fleet, "t", random.Random(0))
+        request = client.fetch(build_call("chat", "c0", SESSION))
+        task = Process(fleet.simulation, "clients").start(request).main_task
+        fleet.simulation.run_until(lambda: delayed, 5, "the request was not forwarded")
+    [(owners, operation)] = delayed
+    operation.queue.operations.clear()  # Like one in the network, it is not resent meanwhile.
+    restore_first_cell(fleet, backup_path)
+    operation.queue.operations[operation] = None
+    owners._loop.call_soon(owners._reroute, operation)
+    fleet.simulation.run_until(task.done, 20, "no reply")
+    assert run_call(fleet, "chat", "c0").body == task.result().body
 
 
 def test_stored_response_is_continued_and_read_without_headers(start_fleet):

@@ -478,6 +478,26 @@ async def test_hold_delays_every_write_and_its_release_fences_the_owner(store: S
     assert (state.slot_map, state.is_held, state.membership.recovery_version) == (b"fitted", 0, 0)
 
 
+async def test_held_store_lists_its_keys_and_takes_missing_tombstones(store: Store) -> None:
+    programs = [("b", ProgramStatus.DORMANT, b"state"), ("d\x1eé", ProgramStatus.LIVE, b"")]
+    await store.commit([build_batch(1, programs=programs)])
+    await store.hold(7)
+    for hold_version, states in ((5, {"a": b"delayed"}), (7, {"b": b"other", "c": b"record"})) * 2:
+        await store.add_tombstones(hold_version, 0, states)
+    assert await store.read_program_keys(0, "", 2) == ["b", "c"]
+    assert await store.read_program_keys(0, "c", 2) == ["d\x1eé"]
+    assert await store.read_program_keys(1, "", 2) == []
+    await store.release(7, SlotMapRow(8, b"fitted", 1), 0)
+    await store.add_tombstones(7, 0, {"a": b"delayed"})
+    await store.acquire_shard(0, 2, 1)
+    [outcome] = await store.commit([build_batch(2, epoch=3, reads=list(map(ReadProgram, "abc")))])
+    assert [result.programs for result in outcome.reads] == [
+        [],
+        [StoredProgram(*programs[0])],
+        [StoredProgram("c", ProgramStatus.DELETED, b"record")],
+    ]
+
+
 async def test_delayed_hold_or_release_has_no_effect(store: Store) -> None:
     for hold_version in (5, 7, 5):
         await store.hold(hold_version)

@@ -13,6 +13,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from plas.admin.forwarding import rebuild_forwarding_records
 from plas.admin.initialize import initialize_fleet
 from plas.admin.recovery_plan import Evidence, Loss, RecoveryPlan, plan_recovery
 from plas.admin.stores import STORE_TIMEOUT_S, FleetStores, SilentStoreError, build_map_row
@@ -214,6 +215,14 @@ class _Recovery:
             self._report(line)
         initialized_cells = self._stores.decode_slot_maps(states).keys()
         await self._stores.run_operation(initialized_cells - plan.held_cells, store_map)
+        states = await self._stores.read_states(states)  # An owner can have raised an epoch.
+        await rebuild_forwarding_records(
+            self._stores,
+            {cell: states[cell] for cell in initialized_cells},
+            plan.held_cells,
+            hold_version,
+            slot_map,
+        )
         accepts_any_loss = self._options.accepted_loss is Loss.ANY
         recovery_versions = {
             cell: slot_map.version if accepts_any_loss or states[cell].is_restored() else 0

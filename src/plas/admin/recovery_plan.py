@@ -91,14 +91,10 @@ def plan_recovery(config: ClusterConfig, evidence: Evidence, now_ms: int) -> Rec
     version = 1 + max(
         now_ms, evidence.known_map.version, *(state.get_max_version() for state in states.values())
     )
-    has_diverged_cells = plan.get_loss() > Loss.NONE and len({*states, *evidence.lost_cells}) > 1
-    has_diverged_cells |= any(
-        m.has_diverged_cells for m in (evidence.known_map, *slot_maps.values())
-    )
     plan.slot_map = replace(
         _complete_map(config, fit.slot_map, version, slot_maps, plan.held_cells),
         recovery_scope=_build_scope(evidence),
-        has_diverged_cells=has_diverged_cells,
+        last_recovery_version=version,
     )
     return plan
 

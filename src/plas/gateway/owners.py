@@ -93,8 +93,7 @@ class Owners:
         """
         operation.fallback_id = ""
         if session_hash and isinstance(request, Request):
-            can_guess = not self.slot_map.has_diverged_cells
-            request, operation.fallback_id = apply_session(request, session_hash, can_guess)
+            request, operation.fallback_id = apply_session(request, session_hash)
             cell = self.locate(request)
         link, settings = self.cells.use_link(cell), self.settings
         usage, tenant_usage = link.usage, None
@@ -469,7 +468,9 @@ class Owners:
         ):
             assert isinstance(operation.request, Request)
             program_id, operation.fallback_id = error.program_id or operation.fallback_id, ""
-            operation.request = forward_request(operation.request, program_id)
+            operation.request = forward_request(
+                operation.request, program_id, operation.map_version
+            )
             self._reroute(operation)
         else:
             if SESSION_SEPARATOR in (program_id := getattr(operation.request, "program_id", "")):

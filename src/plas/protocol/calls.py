@@ -170,6 +170,10 @@ class Submit(Request):
     """If `program_id` does not exist, it gets a forwarding record to this session's slot."""
     is_diverted: bool = False
     """The root of `program_id` is a fallback for that of the request. See `Announcement`."""
+    forwarded_version: int | None = None
+    """The gateway's map version before it read the forwarding record that gave it `program_id`.
+
+    A later recovery can have lost that record, so the request then starts no program."""
 
 
 class GetCall(Request):

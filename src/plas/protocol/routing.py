@@ -1,5 +1,7 @@
 """Maps a program to its cell and shard. Stored data and SDKs depend on this mapping."""
 
+import re
+
 from xxhash import xxh3_64_intdigest
 
 ENGINES_PER_SHARD = 50
@@ -12,6 +14,8 @@ SESSION_SEPARATOR = "\x1e"
 Such a program has the session's slot, and its own slot has a forwarding record. No client can send
 this character. See journal/session-programs.md.
 """
+# A tombstone of release 0.4.0 holds hashes of 8 bytes, so it never has this length.
+_match_forwarding_record = re.compile(f"{SESSION_SEPARATOR}([0-9a-f]{{16}})".encode()).fullmatch
 
 
 def choose_shard_count(engine_count: int) -> int:
@@ -46,6 +50,16 @@ def get_public_id(stored_id: str) -> str:
 def get_session_hash(stored_id: str) -> str:
     """Return "" unless `build_stored_id` has built `stored_id`."""
     return stored_id.partition(SESSION_SEPARATOR)[2]
+
+
+def encode_forwarding_record(session_hash: str) -> bytes:
+    return f"{SESSION_SEPARATOR}{session_hash}".encode()
+
+
+def decode_forwarding_record(tombstone_state: bytes) -> str:
+    """Return the session's hash, or "" for any other tombstone."""
+    match = _match_forwarding_record(tombstone_state)
+    return match[1].decode() if match else ""
 
 
 def hash_program(tenant: str, program_id: str) -> int:

@@ -100,9 +100,8 @@ class SlotMap(Message):
     """The highest `limits.body_bytes` so far. Gateways read the repeats of calls up to it."""
     recovery_scope: RecoveryScope | None = None
     """Of the recoveries since the last resize began, unless they gave up all unlisted cells."""
-    has_diverged_cells: bool = False
-    """Whether a recovery has ever accepted a loss in one of several cells. A program of a session
-    can then lack its forwarding record."""
+    last_recovery_version: int = 0
+    """The version that `plas recover` has last written. See `Submit.forwarded_version`."""
 
     def get_source(self) -> Assignment:
         """Return the assignment before the open resize, or else the current one."""

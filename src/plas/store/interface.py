@@ -385,6 +385,12 @@ class Store(Protocol):
         This has no effect unless `hold_version` exceeds those of the map and of earlier holds.
         """
 
+    async def read_program_keys(self, shard: int, after_key: str, limit: int) -> list[str]:
+        """Return the keys of rows of every status, in order. This works on a held store too."""
+
+    async def add_tombstones(self, hold_version: int, shard: int, states: dict[str, bytes]) -> None:
+        """During that hold, add a `DELETED` row for each key in `states` that has no row."""
+
     async def release(self, hold_version: int, slot_map: SlotMapRow, recovery_version: int) -> bool:
         """End that hold, store `slot_map` and fence the owners. Return False after a later hold.
 

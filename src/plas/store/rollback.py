@@ -79,6 +79,8 @@ class RollbackDetector:
         self.raise_epochs = store.raise_epochs
         self.read_state = store.read_state
         self.hold = store.hold
+        self.read_program_keys = store.read_program_keys
+        self.add_tombstones = store.add_tombstones
         self.release = store.release
         self.read_status = store.read_status
         self.close = store.close

@@ -1,11 +1,14 @@
 """The programs that a shard holds in memory, and their moves between memory and the store."""
 
-import re
 from collections import OrderedDict
 
 import msgspec
 
-from plas.protocol.routing import SESSION_SEPARATOR, split_program_key
+from plas.protocol.routing import (
+    decode_forwarding_record,
+    encode_forwarding_record,
+    split_program_key,
+)
 from plas.scheduler.core.call_index import CallIndex
 from plas.scheduler.core.dormant_cache import DormantCache
 from plas.scheduler.core.waiters import Waiters
@@ -34,8 +37,6 @@ MIN_IDLE_SHARE = 1 / 8
 """Idle programs keep this share of that capacity, which programs with open calls can exceed. An
 eviction drops the aliases by which a stock client's next call finds its program."""
 
-# A tombstone of release 0.4.0 holds hashes of 8 bytes, so it never has this length.
-_match_forwarding = re.compile(f"{SESSION_SEPARATOR}([0-9a-f]{{16}})".encode()).fullmatch
 decode_snapshot = msgspec.msgpack.Decoder(ProgramSnapshot).decode
 
 
@@ -46,8 +47,8 @@ def restore_dormant_program(stored: StoredProgram, now: float) -> Program:
     if stored.status in TOMBSTONE_STATUSES:
         program = Program(key, *split_program_key(key), now, now, is_finished=True, is_deleted=True)
         program.tombstone = stored.status, stored.state
-        if stored.status == ProgramStatus.DELETED and (match := _match_forwarding(stored.state)):
-            program.forwarding_hash = match[1].decode()
+        if stored.status == ProgramStatus.DELETED:
+            program.forwarding_hash = decode_forwarding_record(stored.state)
         return program
     snapshot = decode_snapshot(stored.state)
     return restore_program(key, snapshot, list(map(decode_summary, snapshot.summaries)), now)
@@ -279,7 +280,7 @@ class Programs:
         """Store a tombstone for `program`, which has no call, so that its ID stays taken here."""
         program.is_finished = program.is_deleted = True
         program.forwarding_hash = session_hash
-        program.tombstone = ProgramStatus.DELETED, f"{SESSION_SEPARATOR}{session_hash}".encode()
+        program.tombstone = ProgramStatus.DELETED, encode_forwarding_record(session_hash)
         self.unload(program, now)
 
     def unload(self, program: Program, now: float) -> None:

@@ -95,6 +95,10 @@ class SlotGuard:
                 return Error(request_id, "program_finished", "the target can admit this call ID")
             return None if is_live else self.build_redirect(request_id)
         slot_map, absent_keys = self.slot_maps.current, self._absent_keys
+        forwarded_version = submit.forwarded_version if submit else None
+        if forwarded_version is not None and forwarded_version < slot_map.last_recovery_version:
+            message = "a recovery has overtaken this request; resubmit the same request"
+            return Error(request_id, "outcome_unknown", message)
         if (resize := slot_map.resize) is None:
             return None
         source = resize.source.get_shard(slot_map.compute_key_slot(key))

@@ -11,6 +11,7 @@ from itertools import chain
 import msgspec
 from msgspec.structs import replace
 
+from plas.protocol.routing import SESSION_SEPARATOR
 from plas.protocol.usage import UsageRecord
 from plas.scheduler.log.compaction import Compaction, CompactionKey, LogLimits
 from plas.scheduler.log.exported_programs import ExportedPrograms
@@ -195,7 +196,8 @@ class LogWriter:
                 entries.append(_build_change_entry(program, summaries, checkpoint_before))
             else:
                 self._live_keys[key] = None
-                if key not in transaction.admitted_keys:  # Its row must not expire now.
+                # An earlier row must not expire now. A recovery finds stored IDs by their rows.
+                if key not in transaction.admitted_keys or SESSION_SEPARATOR in key:
                     batch.programs.append((key, ProgramStatus.LIVE, b""))
                 entries.append(_build_snapshot_entry(program))
         if (rows := transaction.moved_rows) is not None:

@@ -275,6 +275,18 @@ class PostgresStore:
         async with self._use_schema() as connection:
             await connection.execute("CALL hold_store($1)", hold_version)
 
+    async def read_program_keys(self, shard: int, after_key: str, limit: int) -> list[str]:
+        # Unlike `programs`, this table also lists a program whose row is lost.
+        query = """SELECT ARRAY(SELECT convert_from(key, 'UTF8') FROM stored_keys
+            WHERE shard = $1 AND kind = 'p' AND key > $2 ORDER BY key LIMIT $3)"""
+        async with self._use_schema() as connection:
+            return list(await connection.fetchval(query, shard, after_key.encode(), limit))
+
+    async def add_tombstones(self, hold_version: int, shard: int, states: dict[str, bytes]) -> None:
+        arguments = hold_version, shard, list(states), list(states.values())
+        async with self._use_schema() as connection:
+            await connection.execute("CALL add_tombstones($1, $2, $3, $4)", *arguments)
+
     async def release(self, hold_version: int, slot_map: SlotMapRow, recovery_version: int) -> bool:
         arguments = hold_version, *msgspec.structs.astuple(slot_map), recovery_version
         async with self._use_schema() as connection:

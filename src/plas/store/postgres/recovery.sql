@@ -42,6 +42,26 @@ BEGIN
     PERFORM confirm_replication();
 END $$;
 
+CREATE PROCEDURE add_tombstones(
+    old_hold_version bigint, row_shard integer, row_keys text[], row_states bytea[]
+) LANGUAGE plpgsql AS $$
+DECLARE
+    has_hold boolean;
+BEGIN
+    PERFORM check_fleet();
+    UPDATE layout SET is_held = is_held
+        RETURNING is_held AND hold_version = old_hold_version INTO has_hold;
+    WITH added AS (
+        INSERT INTO stored_keys
+        SELECT row_shard, 'p', convert_to(unnest(row_keys), 'UTF8') WHERE has_hold
+        ON CONFLICT DO NOTHING RETURNING convert_from(key, 'UTF8') AS key)
+    INSERT INTO programs SELECT 0, row_shard, 2, key, state, compute_checksums(state)
+    FROM added JOIN unnest(row_keys, row_states) AS item (key, state) USING (key)
+    ON CONFLICT DO NOTHING;
+    COMMIT;
+    PERFORM confirm_replication();
+END $$;
+
 CREATE PROCEDURE release_store(
     old_hold_version bigint, new_version bigint, new_body bytea, new_shard_count integer,
     recovery_version bigint, OUT is_released boolean

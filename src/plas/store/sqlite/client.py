@@ -23,6 +23,7 @@ from plas.store.interface import (
     StoreUnavailableError,
 )
 from plas.store.sqlite.messages import (
+    AddTombstones,
     Commit,
     EchoPayload,
     ExchangeSlotMap,
@@ -37,6 +38,7 @@ from plas.store.sqlite.messages import (
     PurgeLog,
     RaiseEpoch,
     RaiseEpochs,
+    ReadKeys,
     ReadLog,
     ReadPendingMigration,
     ReadState,
@@ -127,6 +129,12 @@ class SqliteClient:
 
     async def hold(self, hold_version: int) -> None:
         await self._call(Hold(hold_version))
+
+    async def read_program_keys(self, shard: int, after_key: str, limit: int) -> list[str]:
+        return (await self._call(ReadKeys(shard, after_key, limit))).keys
+
+    async def add_tombstones(self, hold_version: int, shard: int, states: dict[str, bytes]) -> None:
+        await self._call(AddTombstones(hold_version, shard, states))
 
     async def release(self, hold_version: int, slot_map: SlotMapRow, recovery_version: int) -> bool:
         return (await self._call(Release(hold_version, slot_map, recovery_version))).is_released

@@ -25,6 +25,8 @@ from plas.store.interface import (
     Membership,
     Outcome,
     PendingMigration,
+    ProgramStatus,
+    ReadProgramKeys,
     SchedulerRow,
     ShardRow,
     SlotMapRow,
@@ -167,6 +169,21 @@ class SqliteDatabase:
                 {"version": hold_version},
             )
             self._force_flush(0)
+
+    def read_program_keys(self, shard: int, after_key: str, limit: int) -> list[str]:
+        with self.transaction():
+            result = self._reader.perform_read(shard, ReadProgramKeys(after_key, limit))
+        return [row.key for row in result.programs]
+
+    def add_tombstones(self, hold_version: int, shard: int, states: dict[str, bytes]) -> None:
+        query = "SELECT 1 FROM layout WHERE is_held AND hold_version = ?"
+        with self.transaction():
+            if self._execute(query, (hold_version,)).fetchall():
+                status = int(ProgramStatus.DELETED)
+                self._insert_rows(
+                    "INSERT INTO programs VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
+                    [(key, shard, status, 0.0, state) for key, state in states.items()],
+                )
 
     def release(self, hold_version: int, slot_map: SlotMapRow, recovery_version: int) -> bool:
         with self.transaction():

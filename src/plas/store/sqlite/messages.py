@@ -96,6 +96,18 @@ class Hold(Message):
     hold_version: int
 
 
+class ReadKeys(Message):
+    shard: int
+    after_key: str
+    limit: int
+
+
+class AddTombstones(Message):
+    hold_version: int
+    shard: int
+    states: dict[str, bytes]
+
+
 class Release(Message):
     hold_version: int
     slot_map: SlotMapRow
@@ -126,6 +138,8 @@ Operation = (
     | Hold
     | Release
     | EchoPayload
+    | ReadKeys
+    | AddTombstones
 )
 
 
@@ -151,6 +165,7 @@ class Success(Message):
     state: StoreState | None = None
     is_released: bool = False
     payload: bytes = b""
+    keys: list[str] = msgspec.field(default_factory=list)
 
 
 class Failure(Message):

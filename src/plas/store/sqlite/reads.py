@@ -68,7 +68,7 @@ class SqliteReader:
     def perform_reads(self, batch: Batch) -> Iterator[ReadResult]:
         total_bytes = 0
         for read in batch.reads:
-            yield (result := self._read(batch.shard, read))
+            yield (result := self.perform_read(batch.shard, read))
             total_bytes += sum(map(len, result.values + [row.state for row in result.programs]))
             if total_bytes >= MAX_READ_BYTES:
                 return
@@ -85,7 +85,7 @@ class SqliteReader:
                 raise build_corruption_error(table)
         return None
 
-    def _read(self, shard: int, read: Read) -> ReadResult:
+    def perform_read(self, shard: int, read: Read) -> ReadResult:
         match read:
             case ReadProgram(key, call_keys):
                 row = self.read_row("programs", shard, key)

@@ -23,6 +23,7 @@ from plas.store.interface import (
 )
 from plas.store.sqlite.database import SqliteDatabase
 from plas.store.sqlite.messages import (
+    AddTombstones,
     Commit,
     EchoPayload,
     ExchangeSlotMap,
@@ -35,6 +36,7 @@ from plas.store.sqlite.messages import (
     PurgeLog,
     RaiseEpoch,
     RaiseEpochs,
+    ReadKeys,
     ReadLog,
     ReadPendingMigration,
     ReadState,
@@ -50,7 +52,16 @@ from plas.store.sqlite.messages import (
 
 DATABASE_FILE_NAME = "store.sqlite"
 READER_COUNT = 4
-_UNCHECKED_OPERATIONS = (ReadPendingMigration, ReadState, Migrate, SetStopReason, Hold, Release)
+_UNCHECKED_OPERATIONS = (
+    ReadPendingMigration,
+    ReadState,
+    Migrate,
+    SetStopReason,
+    Hold,
+    ReadKeys,
+    AddTombstones,
+    Release,
+)
 """These also work on a store that is stopped or held."""
 
 logger = logging.getLogger(__name__)
@@ -195,6 +206,12 @@ class SqliteServer:
                 return Success(request_id, state=writer.read_state())
             case Hold(hold_version):
                 writer.hold(hold_version)
+            case ReadKeys(shard, after_key, limit):
+                return lambda reader: Success(
+                    request_id, keys=reader.read_program_keys(shard, after_key, limit)
+                )
+            case AddTombstones(hold_version, shard, states):
+                writer.add_tombstones(hold_version, shard, states)
             case Release(hold_version, map_row, recovery_version):
                 is_released = writer.release(hold_version, map_row, recovery_version)
                 return Success(request_id, is_released=is_released)
