@@ -32,8 +32,9 @@ NULL_FIELDS = dict.fromkeys(["role", "content", "reasoning_content", "tool_calls
 DONE_EVENT = b"data: [DONE]\n\n"
 
 
-def build_event(delta, token_count, finish_reason=None, separator=b"\n\n"):
-    chunk = {"model": "m", "choices": [{"delta": delta, "finish_reason": finish_reason}]}
+def build_event(delta, token_count, finish_reason=None, separator=b"\n\n", created=1):
+    choices = [{"delta": delta, "finish_reason": finish_reason}]
+    chunk = {"model": "m", "created": created, "choices": choices}
     if token_count is not None:
         chunk["usage"] = {"prompt_tokens": 9, "completion_tokens": token_count}
     return b"data: " + json.dumps(chunk, ensure_ascii=False).encode() + separator
@@ -67,8 +68,11 @@ def draw_streams(draw):
     null_fields = draw(st.sampled_from([{}, NULL_FIELDS]))
     step = draw(st.sampled_from([None, 1, 3]))
     separator = draw(st.sampled_from([b"\n\n", b"\r\n\r\n"]))
+    time_step = draw(st.sampled_from([0, 0.4]))
     events = [
-        build_event(null_fields | delta, step and step * index, separator=separator)
+        build_event(
+            null_fields | delta, step and step * index, None, separator, 8 + int(time_step * index)
+        )
         for index, delta in enumerate(deltas)
     ]
     events.append(build_event({}, step and step * len(deltas), "stop", separator))
@@ -116,7 +120,7 @@ class StreamReader:
         self.poller.read_streams(self.harness.now)
         has_output = self.request.attempt.output.completion.has_output
         if self.is_polled and has_output and not self.poller.streams:
-            self.poller.add_stream(self.request, self.connection)
+            self.poller.add_stream(0, self.connection)
         return self.response.done() and bool(self.response.result())
 
     def read_events(self, events):
@@ -209,11 +213,22 @@ def test_run_is_previewed_only_once_a_client_reads_it():
     assert reader.assemble_previews() == {TEXT_CHANNEL: "abc"}
 
 
-def test_error_in_place_of_another_field_is_decoded():
+def test_run_continues_when_the_creation_time_changes_again():
     reader = StreamReader()
-    reader.read_events([build_event({"content": "a"}, 1)])
+    events = [build_event({"content": "a"}, count, created=count) for count in range(1, 13)]
+    reader.read_events(events[:2])
+    reader.read_events(events[2:])
+    [previews] = reader.harness.list_reports(Previews)
+    assert [item[2:] for item in previews.items] == [(2, "a" * 10, 12)]
+
+
+@pytest.mark.parametrize("first_created", [1, 2])
+def test_error_in_place_of_another_field_is_decoded(first_created):
+    reader = StreamReader()
+    first_event = build_event({"content": "a"}, 1, created=first_created)
+    reader.read_events([first_event, build_event({"content": "b"}, 2)])
     with pytest.raises(ServerError, match="error event"):
-        reader.read_events([build_event({"content": "b"}, 2).replace(b"model", b"error")])
+        reader.read_events([build_event({"content": "c"}, 3).replace(b"model", b"error")])
 
 
 def test_finish_reason_of_the_length_of_null_is_decoded():

@@ -1,10 +1,12 @@
-"""A batch of previews yields the same stream as each preview in its own message."""
+"""Previews that a template renders yield the same stream as those that the renderer does."""
 
 import json
 import random
+from unittest.mock import patch
 
 import pytest
 
+from plas.gateway.compatible.rendering import Renderer
 from plas.protocol import calls
 from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL
 from tests.http.background import wait_until
@@ -74,7 +76,8 @@ def read_stream(scripted, path, body, deltas, is_batched):
 def test_batched_previews_yield_the_same_events(scripted, path, body):
     for seed in range(5):
         deltas = draw_deltas(seed)
-        events = read_stream(scripted, path, body, deltas, is_batched=False)
+        with patch.object(Renderer, "open_template", return_value=None):
+            events = read_stream(scripted, path, body, deltas, is_batched=False)
         assert len(events) > 20
         assert read_stream(scripted, path, body, deltas, is_batched=True) == events
 
@@ -92,3 +95,17 @@ def test_previews_for_a_client_that_does_not_read_count_as_unsent_bytes(scripted
     assert scripted.gateway.server.unsent_bytes > preview_count * len(text) // 3
     scripted.owner.send_call(submit, call_id="call", text=text * preview_count)
     assert str(request.read_remaining_events()).count(text) == preview_count
+
+
+def test_socket_of_a_template_is_unusable_once_its_descriptor_can_be_reused(scripted):
+    path = "/v1/chat/completions"
+    request = scripted.send("POST", path, {"model": "m", "stream": True, **BODIES[path]}, HEADERS)
+    submit = scripted.owner.receive(calls.Submit)
+    scripted.owner.send(calls.Admitted(submit.request_id, "call", 1, created_unix_s=1))
+    scripted.owner.send(calls.TextDelta(submit.request_id, 0, "a", TEXT_CHANNEL))
+    [operation] = scripted.gateway.owners.cells.iterate_operations()
+    wait_until(lambda: operation._template and operation._template.chunk_socket)
+    chunk_socket = operation._template.chunk_socket
+    assert chunk_socket.fileno() >= 0
+    request.close()
+    wait_until(lambda: chunk_socket.fileno() < 0)

@@ -393,7 +393,9 @@ class Owners:
         if operation is None:
             return
         try:
-            if type(reply) is calls.TextDelta:
+            if type(reply) is calls.TextDelta and reply.offset:
+                operation.handle_text(reply.channel, reply.offset, reply.text)
+            elif type(reply) is calls.TextDelta:
                 operation.handle_progress(reply)
             elif type(reply) is calls.Admitted:
                 self._confirm_call(operation, reply)

@@ -89,7 +89,7 @@ class Operation(ABC):
         """Receive a reply that is not the last."""
 
     def handle_text(self, channel: int, offset: int, text: str) -> None:
-        """Receive an item of a `TextDeltas`."""
+        """Receive a preview whose `offset` is not 0."""
         self.handle_progress(calls.TextDelta(0, offset, text, channel))
 
 

@@ -77,6 +77,7 @@ class Chunk(msgspec.Struct, gc=False):
     timings: Timings | None = None
     error: Any = None
     model: Any = None
+    created: Any = None
     prompt_token_ids: msgspec.Raw = _NULL
     sglext: msgspec.Raw = _NULL
 
@@ -108,6 +109,9 @@ class Completion(msgspec.Struct, gc=False):
     """The count of a usage that no output has followed. It can be below an earlier count."""
     usage: Usage | None = None
     timings: Timings | None = None
+    created: Any = None
+    has_time_per_chunk: bool = False
+    """`created` has changed, as it does every second on SGLang."""
     finish_reason: str | None = None
     stop_sequence: str | None = None
     _tool_calls_by_key: dict[tuple[int | None, str], ToolCall] = {}
@@ -121,6 +125,9 @@ class Completion(msgspec.Struct, gc=False):
     def add_chunk(self, chunk: Chunk) -> None:
         if isinstance(chunk.model, str) and chunk.model:
             self.model = chunk.model
+        if chunk.created != self.created:
+            self.has_time_per_chunk |= self.created is not None
+            self.created = chunk.created
         reported_tokens = 0
         if chunk.usage is not None:
             self.usage, reported_tokens = chunk.usage, chunk.usage.completion_tokens

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 
 import httptools
 
+from plas.engine.adapter.runs import Run
 from plas.engine.adapter.tls import TlsChannel
 
 SOCKET_OPTIONS = (
@@ -80,6 +81,7 @@ class Connection:
         "is_closed",
         "last_chunk",
         "on_body",
+        "run",
         "status",
     )
 
@@ -95,6 +97,8 @@ class Connection:
         self._tls = tls
         self.last_chunk = b""
         """The HTTP chunk with which the parsed input ends, if it ends with a whole one."""
+        self.run: Run | None = None
+        """A poller keeps the run of `last_chunk` here, until `parse` replaces that chunk."""
         self._pieces: list[bytes] = []
         self.on_body = self._pieces.append  # The parser calls this without a Python frame.
         self._parser = httptools.HttpResponseParser(self)
@@ -171,7 +175,7 @@ class Connection:
         last_piece, body = pieces[-1] if pieces else b"", b"".join(pieces)
         pieces.clear()
         is_whole = data.endswith(b"%x\r\n%b\r\n" % (len(last_piece), last_piece))
-        self.last_chunk = last_piece if is_whole else b""
+        self.last_chunk, self.run = last_piece if is_whole else b"", None
         try:
             is_done = bool(body and handle_body(self.status, body)) or self._is_complete
         except Exception as error:

@@ -69,7 +69,7 @@ class Server(Protocol):
         """Answer with `accept_conversation` or `end_attempt`."""
 
     def send_request(self, dispatch: Dispatch, request: Request) -> None:
-        """Answer with `accept_chunk` and `accept_runs`, then complete or fail the request."""
+        """Answer with `accept_chunk` and `report_previews`, then complete or fail the request."""
 
     def count_prompt(self, command: CountPrompt) -> None:
         """Append a `PromptCounted` to the engine's reports."""
@@ -170,11 +170,11 @@ class ServerEngine:
         # The known servers send their first chunk at the first token, even if a parser holds that.
         is_start = request.first_step is None and bool(chunk.choices) and not self._is_generic
         if completion.token_count > earlier_tokens or is_start:
+            self.requests.record_tokens(request, now)
             if not attempt.is_streamed:
                 attempt.record_progress(self.requests.estimate_first_token_time(request, now))
-                attempt.progressed_at = now
+                attempt.clock.progressed_at = now
             attempt.record_progress(now)
-            self.requests.record_tokens(request, now)
         if had_output or not completion.has_output:
             return False
         if attempt.is_streaming:  # The first token does not wait for the host's stream interval.
@@ -184,11 +184,11 @@ class ServerEngine:
             self.next_event_at = now
         return attempt.is_streaming or can_send
 
-    def accept_runs(self, requests: list[OpenRequest], previews: list[Preview], now: float) -> None:
-        """The `Output.open_run` of each of `requests` has had events, which yield `previews`."""
-        self.requests.record_runs(requests, now)
+    def report_previews(self, previews: list[Preview], now: float) -> None:
+        """Report the `previews` of runs, and then the other new output of streams."""
         if previews:
             self.reports.append(Previews(previews))
+        self.report_progress(now, 0.0, streaming_only=True)
 
     def accept_kv_events(self, events: list[KvEvent] | None, now: float) -> None:
         """`events` is None if some have been lost."""
@@ -408,7 +408,7 @@ class ServerEngine:
         if self.is_suspected:
             return "the server is suspected"
         return_at = batching.compute_return_time(
-            attempt.progressed_at, attempt.arrived_at, self._settings.promotion_threshold_s
+            attempt.clock.progressed_at, attempt.arrived_at, self._settings.promotion_threshold_s
         )
         if now >= return_at and attempt.scheduling.level != batching.PROMOTED_LEVEL:
             return WAIT_TIMEOUT_CAUSE

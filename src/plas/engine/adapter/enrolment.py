@@ -324,8 +324,7 @@ class Enrolment:
         get_task = weakref.ref(self._tasks[attempt_id])
         get_time, sampling = self._host.clock.get_time, dispatch.sampling
         prefill = find_repeated_prefill(request, self._info)
-        open_request = engine.requests.by_attempt[attempt_id]
-        completion = open_request.attempt.output.completion
+        completion = engine.requests.by_attempt[attempt_id].attempt.output.completion
         connections: list[Connection] = []
         answered_at = math.inf
 
@@ -342,7 +341,7 @@ class Enrolment:
             if completion.has_output and now < answered_at:
                 answered_at = now
                 if connections and not completion.finish_reason:
-                    self._poller.add_stream(open_request, connections[-1])
+                    self._poller.add_stream(attempt_id, connections[-1])
                     self._host.polls.add_poll(engine.spec.engine, self._read_streams)
             if needs_update:
                 self._host.update_engine(engine, engine.advance)

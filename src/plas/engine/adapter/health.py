@@ -39,6 +39,8 @@ from plas.engine.host.server import EngineHost
 from plas.protocol.settings import STARTED_STREAM_TIMEOUT_S
 
 PROBE_INTERVAL_S = 0.5
+STREAMING_PROBE_INTERVAL_S = 2.0
+"""Tokens show a server's health, so its probes only follow its models. Each costs about 0.4 ms."""
 SILENCE_TIMEOUT_S = 2.0
 """Wall seconds without any work after which a server with a free slot gets a canary."""
 STALL_TIMEOUT_S = 8.0
@@ -181,6 +183,10 @@ class CircuitBreaker:
             timeout_s = SILENCE_TIMEOUT_S if has_slot else self._get_stall_timeout_s()
             if not is_trusted and self._is_stalled(timeout_s):
                 return
+            clock = self._host.clock
+            listed_s = (clock.get_time() - self._listed_at) / clock.time_scale
+            if self._requests.received_at > started_at and listed_s < STREAMING_PROBE_INTERVAL_S:
+                continue
             error = await self._probe_model_list()
             has_tokens = self._requests.received_at > started_at
             if error is not None and not has_tokens and (not is_trusted or error.is_unreachable()):

@@ -44,8 +44,6 @@ class OpenRequest(msgspec.Struct, eq=False, gc=False):
     miss_s: float
     """How much later than predicted the first token comes if no tier has the context."""
     sent_at: float
-    received_at: float
-    """The time of the latest token, or `sent_at`."""
     earlier_prefill_s: float
     """`OpenRequests.total_prefill_s` at `sent_at`."""
     is_first_prefill: bool
@@ -63,6 +61,11 @@ class OpenRequest(msgspec.Struct, eq=False, gc=False):
     """A recent count or prediction."""
     confirmed_at: float = -math.inf
     """The latest time at which the server's metrics showed tokens and counted this request."""
+
+    @property
+    def received_at(self) -> float:
+        """The time of the latest token, or `sent_at`."""
+        return max(self.sent_at, self.attempt.clock.progressed_at)
 
     def can_be_prefilling(self, now: float) -> bool:
         if self.is_opaque:
@@ -136,7 +139,6 @@ class OpenRequests:
             loaded_at=now if lookup is None else lookup.loaded_at,
             miss_s=miss_s,
             sent_at=now,
-            received_at=now,
             earlier_prefill_s=self.total_prefill_s,
             is_first_prefill=not self.prefilling,
             is_opaque=is_opaque,
@@ -158,9 +160,8 @@ class OpenRequests:
             self.silence_started_at = now
 
     def record_tokens(self, request: OpenRequest, now: float) -> None:
-        """Record a chunk with new tokens, or with the first ones that a parser withholds."""
-        follows_prefill = request.received_at <= self._prefilled_at
-        self.received_at = self.silence_started_at = request.received_at = now
+        """Record new tokens, or the first ones that a parser withholds, before their attempt."""
+        self.received_at = self.silence_started_at = now
         if request.is_opaque:
             return
         calibration = self.calibration
@@ -171,20 +172,10 @@ class OpenRequests:
             self._record_first_tokens(request, max(output_tokens, 1), now)
         else:
             self.update_predictions(now)
+            follows_prefill = request.received_at <= self._prefilled_at
             oldest = None if follows_prefill else next(iter(self.prefilling.values()), None)
             prefill_s = 0.0 if oldest is None else self.predict_prefill_s(oldest)
             request.mark = calibration.sample_decode(request.mark, output_tokens, now, prefill_s)
-
-    def record_runs(self, requests: list[OpenRequest], now: float) -> None:
-        """Record new tokens of each of `requests`. Between samples, only their times change."""
-        is_sample_due = True
-        for request in requests:
-            if is_sample_due or request.first_step is None:
-                self.record_tokens(request, now)
-                is_sample_due = now >= self.calibration.next_sample_at
-            else:
-                request.received_at = now
-            request.attempt.record_progress(now)
 
     def record_completion(self, request: OpenRequest, now: float) -> None:
         """Learn from the usage, and take the only sample of an opaque request: its duration."""

@@ -6,7 +6,7 @@ import msgspec
 from xxhash import xxh3_64_hexdigest
 
 from plas.engine.adapter.chunks import Chunk, Completion
-from plas.engine.adapter.runs import Run, start_run
+from plas.engine.adapter.runs import Run, TokenClock, start_run
 from plas.engine.adapter.token_collector import TokenCollector
 from plas.protocol.chat import AnswerDetails, ToolCall, is_json
 from plas.protocol.engines import (
@@ -27,11 +27,12 @@ class Output:
     sent, and ends a stream that the retry contradicts.
     """
 
-    def __init__(self, dispatch: Dispatch) -> None:
+    def __init__(self, dispatch: Dispatch, clock: TokenClock) -> None:
         self.completion = Completion()
         """The output of the current request."""
         self.tokens = TokenCollector() if dispatch.sampling.returns_token_data else None
         self._dispatch = dispatch
+        self._clock = clock
         self._streamed_lengths: dict[int, int] = {}
         self._run: Run | None = None
 
@@ -43,7 +44,7 @@ class Output:
         """Return the run that continues the latest `event`. `completion` lacks its text for now."""
         self.close_run()
         if self.tokens is None:
-            self._run = start_run(self.completion, event)
+            self._run = start_run(self.completion, self._clock, event)
             self._update_previews()
         return self._run
 

@@ -1,4 +1,4 @@
-"""Runs: consecutive events of a stream that differ only in their text and their token counts.
+"""Runs: consecutive events of a stream that differ only in their text, token counts and time.
 
 Nearly all events are in one. A run decodes one event in full, and compares the bytes of the next
 ones with it, HTTP framing included. Any other byte sends the whole read to the general parser.
@@ -28,29 +28,43 @@ _TEXT = rb'([^"]{1,128}+(?<!\\)(?=")|(?:[^"\\]|\\.){1,128}+(?="))'
 _COUNT_NAMES = (b'"completion_tokens":', b'"completion_tokens": ')
 
 _search_text = re.compile(rb'"(?:content|reasoning(?:_content)?|arguments)": ?"%b' % _TEXT).search
+_search_time = re.compile(rb'"created": ?([1-9]\d*),').search
 _search_counts = re.compile(rb'"(?:total|completion)_tokens": ?\d').search
 _split_counts = re.compile(rb'(?<=_tokens":)\d+|(?<=_tokens": )\d+').split
 _decode_chunk = msgspec.json.Decoder(Chunk).decode
 _decode_text = msgspec.json.Decoder(str).decode
 
 
+class TokenClock(msgspec.Struct, gc=False):
+    progressed_at: float
+    """The time of the call's latest token, or the start of its wait for the first one."""
+    max_wait_s: float
+
+    def record_token(self, now: float) -> None:
+        if now - self.progressed_at > self.max_wait_s:
+            self.max_wait_s = now - self.progressed_at
+        self.progressed_at = now
+
+
 class Run(msgspec.Struct, gc=False):
     """Counts tokens in `completion` at once. `flush` adds its text to `field` of `owner`."""
 
-    source: bytes
-    """An event with the form of the others: `start`, a text, `middle`, and the counts."""
+    prefix: bytes
     start: bytes
     middle: bytes
+    """Each event has `prefix`, a creation time, `start`, a text, `middle`, and the counts."""
     split_events: Callable[[bytes], list[bytes]]
     """Returns for each event the unmatched bytes before it, its text and any count of tokens."""
     completion: Completion
+    clock: TokenClock
+    offset: int
     channel: int
     owner: object
     field: str
-    offset: int
     previewed_id: int | None = None
     """The attempt's ID, if all earlier text of the channel has been streamed."""
-    texts: list[str] = []
+    escaped_text: bytearray = msgspec.field(default_factory=bytearray)
+    """What `flush` has not added, as in a JSON string."""
 
     def add_events(self, data: bytes, previews: list[Preview]) -> bool:
         """Return false, and change nothing, unless `data` is HTTP chunks of one event each."""
@@ -60,10 +74,12 @@ class Run(msgspec.Struct, gc=False):
             any(parts[::3])
             or count_occurrences(data, self.start) != event_count
             or count_occurrences(data, self.middle) != event_count
+            or (self.prefix and count_occurrences(data, self.prefix) != event_count)
         ):
             return False
+        escaped_text = b"".join(parts[1::3])
         try:
-            text = _decode_text(b'"%b"' % b"".join(parts[1::3]))
+            text = _decode_text(b'"%b"' % escaped_text)
         except (msgspec.DecodeError, UnicodeError):
             return False
         completion = self.completion
@@ -77,15 +93,16 @@ class Run(msgspec.Struct, gc=False):
         if self.previewed_id is not None:
             previews.append((self.previewed_id, self.channel, self.offset, text, token_count))
         self.offset += len(text)
-        self.texts.append(text)
+        self.escaped_text += escaped_text
         return True
 
     def flush(self) -> None:
-        setattr(self.owner, self.field, getattr(self.owner, self.field) + "".join(self.texts))
-        self.texts.clear()
+        text = _decode_text(b'"%b"' % bytes(self.escaped_text))
+        setattr(self.owner, self.field, getattr(self.owner, self.field) + text)
+        self.escaped_text.clear()
 
 
-def start_run(completion: Completion, event: bytes) -> Run | None:
+def start_run(completion: Completion, clock: TokenClock, event: bytes) -> Run | None:
     """Return the run of `event`, the latest of `completion`, if that has only extended a text."""
     is_whole = event.startswith(b"data:") and event.endswith((b"\n\n", b"\r\n\r\n"))
     if not is_whole or len(event) > MAX_EVENT_BYTES or not (text := _search_text(event)):
@@ -106,9 +123,12 @@ def start_run(completion: Completion, event: bytes) -> Run | None:
     count_names = sum(literal.endswith(_COUNT_NAMES) for literal in literals)
     if target is None or bool(counts) != count_names or count_names != (chunk.usage is not None):
         return None
-    split_events = _compile_splitter(len(start), len(middle), literals)
+    prefix = b""
+    if completion.has_time_per_chunk and (time := _search_time(start)):
+        prefix, start = start[: time.start(1)], start[time.end(1) :]
+    split_events = _compile_splitter(len(prefix), len(start), len(middle), literals)
     offset = len(getattr(*target[1:]))
-    return Run(event, start, middle, split_events, completion, *target, offset)
+    return Run(prefix, start, middle, split_events, completion, clock, offset, *target)
 
 
 def _find_target(completion: Completion, delta: Delta) -> tuple[int, object, str] | None:
@@ -128,14 +148,17 @@ def _find_target(completion: Completion, delta: Delta) -> tuple[int, object, str
 
 @lru_cache(maxsize=1024)
 def _compile_splitter(
-    start_bytes: int, middle_bytes: int, literals: tuple[bytes, ...]
+    prefix_bytes: int, start_bytes: int, middle_bytes: int, literals: tuple[bytes, ...]
 ) -> Callable[[bytes], list[bytes]]:
     """`literals` surround the counts, and the first ends the middle.
 
     The pattern skips the start and the middle, which a comparison with SIMD checks much faster.
     It bounds the digits of a chunk's size, or a long hexadecimal text would take quadratic time.
     """
-    pattern = rb"[0-9a-f]{1,5}+\r\n.{%d}+%b.{%d}+" % (start_bytes, _TEXT, middle_bytes)
+    pattern = rb"[0-9a-f]{1,5}+\r\n"
+    if prefix_bytes:
+        pattern += rb".{%d}+[1-9][0-9]{0,18}+" % prefix_bytes
+    pattern += rb".{%d}+%b.{%d}+" % (start_bytes, _TEXT, middle_bytes)
     for name, literal in itertools.pairwise(literals):
         pattern += rb"([0-9]{1,7}+)" if name.endswith(_COUNT_NAMES) else rb"[0-9]++"
         pattern += re.escape(literal)

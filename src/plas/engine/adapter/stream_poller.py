@@ -1,18 +1,8 @@
 """Reads the streams of one server together, once they have had their first output."""
 
-import msgspec
-
 from plas.engine.adapter.connection import Connection
 from plas.engine.adapter.engine import ServerEngine
-from plas.engine.adapter.open_requests import OpenRequest
-from plas.engine.adapter.runs import Run
 from plas.protocol.engines import Preview
-
-
-class _Stream(msgspec.Struct, gc=False):
-    connection: Connection
-    request: OpenRequest
-    run: Run | None = None
 
 
 class StreamPoller:
@@ -20,29 +10,33 @@ class StreamPoller:
 
     def __init__(self, engine: ServerEngine) -> None:
         self._engine = engine
-        self.streams: dict[int, _Stream] = {}
+        self.streams: dict[int, Connection] = {}
+        """By the ID of an attempt that has an open request."""
 
-    def add_stream(self, request: OpenRequest, connection: Connection) -> None:
+    def add_stream(self, attempt_id: int, connection: Connection) -> None:
         connection.start_polling()
-        self.streams[request.attempt.dispatch.attempt_id] = _Stream(connection, request)
+        self.streams[attempt_id] = connection
 
     def remove_stream(self, attempt_id: int) -> None:
         """Pass on the stream's unread output, so that a cancellation counts it."""
-        if (stream := self.streams.pop(attempt_id, None)) is not None:
-            stream.connection.read()
+        if (connection := self.streams.pop(attempt_id, None)) is not None:
+            connection.read()
 
     def read_streams(self, now: float) -> None:
-        extended_requests = []
+        """The cost of this loop is its cache misses, so it rarely touches a stream's attempt."""
+        requests, is_sample_due = self._engine.requests, True
         previews: list[Preview] = []
-        for stream in self.streams.values():
-            if not (data := (connection := stream.connection).receive()):
+        for attempt_id, connection in self.streams.items():
+            if not (data := connection.receive()):
                 continue
-            run = stream.run
-            if run is None or run.source is not connection.last_chunk:
-                run = stream.run = stream.request.attempt.output.open_run(connection.last_chunk)
-            if run is not None and run.add_events(data, previews):
-                extended_requests.append(stream.request)
-            else:
+            if (run := connection.run) is None:
+                attempt = requests.by_attempt[attempt_id].attempt
+                run = connection.run = attempt.output.open_run(connection.last_chunk)
+            if run is None or not run.add_events(data, previews):
                 connection.parse(data)
-        self._engine.accept_runs(extended_requests, previews, now)
-        self._engine.report_progress(now, 0.0, streaming_only=True)
+                continue
+            if is_sample_due:
+                requests.record_tokens(requests.by_attempt[attempt_id], now)
+                is_sample_due = now >= requests.calibration.next_sample_at
+            run.clock.record_token(now)
+        self._engine.report_previews(previews, now)

@@ -173,24 +173,30 @@ class StreamedCompletion(Completion):
     __slots__ = ()
 
     def handle_text(self, channel: int, offset: int, text: str) -> None:
+        """This runs nine times a second for every stream, so it touches few objects."""
         template = self._template
         if template is None or offset != template.offset or channel != template.channel:
             self.handle_progress(calls.TextDelta(0, offset, text, channel))
-            self._template = template = self._renderer.open_template()
-            if template is not None:
-                template.transport = self._exchange.get_chunk_transport()
             return
         template.offset += len(text)
-        template.texts.append(text)
-        event = _encode_json(text).join(template.parts)
-        if template.numbered_start:
-            event = template.numbered_start % template.event_number + event
+        template.sent_text += text.encode()
+        event = template.event
+        if template.event_number:
+            event %= template.event_number
             template.event_number += 1
-        transport = template.transport
-        if transport is None or transport.is_closing() or transport.get_write_buffer_size():
-            self._exchange.write(event)  # This applies the limit on unsent bytes.
-        else:
-            transport.write(b"%x\r\n%b\r\n" % (len(event), event))
+        event = event.replace(b"\0", _encode_json(text))
+        if (chunk_socket := template.chunk_socket) is None:
+            self._exchange.write(event)
+            template.chunk_socket = self._exchange.get_chunk_socket()
+            return
+        chunk = b"%x\r\n%b\r\n" % (len(event), event)
+        try:
+            sent_bytes = chunk_socket.send(chunk)
+        except OSError:
+            sent_bytes = 0
+        if sent_bytes < len(chunk):  # The transport buffers the rest, or meets the error.
+            template.chunk_socket = None
+            self._exchange.write_framed(chunk[sent_bytes:])
 
     def handle_progress(self, reply: Admitted | calls.TextDelta) -> None:
         self._close_template()
@@ -205,6 +211,7 @@ class StreamedCompletion(Completion):
                 self._set_timer(self._gateway.config.gateway.keep_alive_interval_s)
             if events := self._renderer.render_preview(reply):
                 self._exchange.write(events)
+                self._open_template()
 
     def handle_error(self, error: HttpError) -> None:
         if self._exchange.status:
@@ -239,6 +246,11 @@ class StreamedCompletion(Completion):
         if not self._has_sent_events:
             self._start_stream(call)
         self._exchange.end_stream(self._renderer.render_stream_end(call))
+
+    def _open_template(self) -> None:
+        self._template = template = self._renderer.open_template()
+        if template is not None:
+            template.chunk_socket = self._exchange.get_chunk_socket()
 
     def _close_template(self) -> None:
         if (template := self._template) is not None:

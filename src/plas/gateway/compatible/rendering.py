@@ -1,7 +1,7 @@
 """What the renderers of all compatible APIs share: turning previews into one consistent stream."""
 
-import asyncio
 import secrets
+import socket
 from abc import ABC, abstractmethod
 from typing import Annotated
 
@@ -24,21 +24,21 @@ EncodedObject = Annotated[msgspec.Raw, msgspec.Meta(extra_json_schema={"type": "
 
 _arguments_decoder = msgspec.json.Decoder(JsonObject)
 _PLACEHOLDER = secrets.token_hex()
+_ENCODED_PLACEHOLDER = msgspec.json.encode(_PLACEHOLDER)
 
 
 class DeltaTemplate(msgspec.Struct, gc=False):
-    """The event that extends the open `channel` at `offset`, whose JSON text joins `parts`."""
+    """The `event` that extends the open `channel` at `offset`. Its JSON text replaces each NUL."""
 
     channel: int
     offset: int
-    parts: tuple[bytes, ...]
-    texts: list[str] = []
-    """Those that have been sent with it."""
-    numbered_start: bytes = b""
-    """If not empty, it precedes `parts`, and has a `%d` for `event_number`."""
+    event: bytes
     event_number: int = 0
-    transport: asyncio.WriteTransport | None = None
-    """The result of `Exchange.get_chunk_transport`."""
+    """If not 0, `event` is a format with a `%d` for this."""
+    sent_text: bytearray = msgspec.field(default_factory=bytearray)
+    """In UTF-8. A list would keep a string per preview, whose cache misses cost more."""
+    chunk_socket: socket.socket | None = None
+    """The result of `Exchange.get_chunk_socket`."""
 
 
 class Renderer(ABC):
@@ -125,11 +125,11 @@ class Renderer(ABC):
         """Let the caller render the next deltas. It must `close_template` before any other call."""
         if (channel := self._channel) is None or self._tokens is not None:
             return None
-        parts = self._render_delta(channel, _PLACEHOLDER).split(f'"{_PLACEHOLDER}"'.encode())
-        return DeltaTemplate(channel, len(self._sent_texts[channel]), tuple(parts))
+        event = self._render_delta(channel, _PLACEHOLDER).replace(_ENCODED_PLACEHOLDER, b"\0")
+        return DeltaTemplate(channel, len(self._sent_texts[channel]), event)
 
     def close_template(self, template: DeltaTemplate) -> None:
-        self._sent_texts[template.channel] += "".join(template.texts)
+        self._sent_texts[template.channel] += template.sent_text.decode()
 
     def render_stream_end(self, call: Call) -> bytes:
         """Render the unsent output of the completed `call`, and the events that end a stream."""

@@ -152,8 +152,8 @@ class ResponseRenderer(Renderer):
         if items and isinstance(items[-1], CustomToolCallItem | ToolSearchCallItem):
             return None
         if (template := super().open_template()) is not None:
-            start, _, rest = template.parts[0].partition(b":%d," % event_number)
-            template.numbered_start, template.parts = start + b":%d,", (rest, *template.parts[1:])
+            event = template.event.replace(b"%", b"%%")
+            template.event = event.replace(b":%d," % event_number, b":%d,", 1)
             template.event_number = self._event_count = event_number
         return template
 

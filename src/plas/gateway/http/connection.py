@@ -46,6 +46,8 @@ class HttpConnection(asyncio.Protocol):
         self._input_error: HttpError | None = None
         """Sent after the responses to the queued requests."""
         self._upgraded_protocol: asyncio.Protocol | None = None
+        self._socket: socket.socket | None = None
+        """It shares the transport's file descriptor, and is detached before that can be reused."""
         self._is_processing_input = False
         self._is_reading = True
         self._has_received_eof = False
@@ -67,6 +69,8 @@ class HttpConnection(asyncio.Protocol):
             self._deadline_tick = self.server.tick + 1
 
     def connection_lost(self, exc: Exception | None) -> None:
+        if self._socket is not None:
+            self._socket.detach()
         self.server.connections.discard(self)
         self.server.release_unsent_bytes(self)
         self._tls_output.clear()
@@ -113,9 +117,15 @@ class HttpConnection(asyncio.Protocol):
     def has_tls(self) -> bool:
         return self._transport.get_extra_info("sslcontext") is not None
 
-    def get_plain_transport(self) -> asyncio.WriteTransport | None:
-        """Return None under TLS, where an empty write buffer does not rule out unsent output."""
-        return None if self.has_tls() else self._transport
+    def get_idle_socket(self) -> socket.socket | None:
+        """Return the socket, unless the transport encrypts its output or has some left to send."""
+        transport = self._transport
+        if transport.is_closing() or transport.get_write_buffer_size():
+            return None
+        if self._socket is None and not self.has_tls():
+            info = transport.get_extra_info("socket")
+            self._socket = info and socket.socket(info.family, info.type, info.proto, info.fileno())
+        return self._socket
 
     def write(self, data: bytes) -> None:
         if (transport := self._transport).is_closing():

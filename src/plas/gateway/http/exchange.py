@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import re
+import socket
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable
@@ -166,12 +167,16 @@ class Exchange(ABC):
     @abstractmethod
     def write(self, data: bytes) -> None: ...
 
-    def get_chunk_transport(self) -> asyncio.WriteTransport | None:
-        """Return the transport of a started stream, if an HTTP chunk on it can replace a `write`.
+    def get_chunk_socket(self) -> socket.socket | None:
+        """Return the socket of a started stream, if sending an HTTP chunk can replace a `write`.
 
-        That holds only while the transport is open and its write buffer is empty.
+        That holds until the next `write` or `write_framed`.
         """
         return None
+
+    def write_framed(self, data: bytes) -> None:
+        """Write the end of a chunk, which the result of `get_chunk_socket` has not accepted."""
+        raise NotImplementedError
 
     @abstractmethod
     def end_stream(self, data: bytes = b"") -> None: ...

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import socket
 from http import HTTPStatus
 from typing import TYPE_CHECKING
 
@@ -74,10 +75,14 @@ class SocketExchange(Exchange):
         if (connection := self.connection) is not None:
             connection.write(self._take_output(data))
 
-    def get_chunk_transport(self) -> asyncio.WriteTransport | None:
+    def get_chunk_socket(self) -> socket.socket | None:
         if self.connection is None or not self.is_chunked or self._unsent_start:
             return None
-        return self.connection.get_plain_transport()
+        return self.connection.get_idle_socket()
+
+    def write_framed(self, data: bytes) -> None:
+        if self.connection is not None:
+            self.connection.write(data)
 
     def end_stream(self, data: bytes = b"") -> None:
         if (connection := self.connection) is not None:
