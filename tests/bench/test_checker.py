@@ -233,6 +233,27 @@ def test_lost_attempt_of_a_server_is_charged_its_ceiling(has_own_line, excess_us
     assert run.list_failed_checks() == expected
 
 
+@pytest.mark.parametrize(
+    ("status", "excess_us", "expected"),
+    [("cancelled", 0, []), ("cancelled", 1, ["overcharge"]), ("completed", 0, ["overcharge"])],
+)
+def test_cancelled_call_of_a_server_is_charged_its_ceiling(status, excess_us, expected):
+    run, ceiling_us = Run(), 50 * GRANT_US
+    run.records[6:8] = [Streamed(7.0, *KEY, "b", "", False), Pending(7.0, *KEY, "b")]
+    run.records[9] = build_result(9.0, "b", 2, status=status)
+    run.ledger[-1].ceiling_us = ceiling_us
+    run.set_final_total(2000 + ceiling_us + GRANT_US + excess_us)
+    assert run.list_failed_checks() == expected
+
+
+@pytest.mark.parametrize(("ceiling_us", "expected"), [(GRANT_US, []), (0, ["rerun"])])
+def test_only_a_server_returns_an_unstarted_call_without_a_fault(ceiling_us, expected):
+    run = Run()
+    for line in run.ledger[2:]:
+        line.attempt, line.ceiling_us = 2, ceiling_us
+    assert run.list_failed_checks() == expected
+
+
 def test_ceiling_of_a_retry_does_not_apply_to_a_simulated_attempt():
     run = Run()
     run.retry_call_b()

@@ -130,7 +130,10 @@ def check_service_ceiling(evidence: Evidence, program: ProgramLog) -> Iterator[V
     allowance_us = 0
     for call in program.calls.values():
         allowance_us += sum(call.displaced_us.values())
-        for number in find_lost_attempts(evidence, call):
+        numbers = find_lost_attempts(evidence, call)
+        if call.ceilings_us and call.results and call.results[0].status != "completed":
+            numbers.add(max(call.ceilings_us))  # A real server's interrupted request.
+        for number in numbers:
             allowance_us += _compute_unused_grant_us(evidence, call, number)
     work_us = measure_work_us(program)
     if total.service_us > work_us + allowance_us:
@@ -152,7 +155,9 @@ def check_reruns(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]
             )
         ]
         returned = _find_returned_attempts(evidence, call).keys() | call.displaced_us.keys()
-        if call.attempts and call.attempts[0].number > 1 and 1 not in returned:
+        # The host of a real server returns a call that it has not sent for lack of a slot.
+        is_first_lost = call.attempts and call.attempts[0].number > 1 and not call.ceilings_us
+        if is_first_lost and 1 not in returned:
             submitted_at = call.find_earliest_admission()
             started_at = call.attempts[0].samples[0].at + evidence.max_clock_skew_s
             if not evidence.find_outages(submitted_at, started_at):
