@@ -94,6 +94,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [call-path-cost](call-path-cost.md): the CPU cost of the fixes in 0.4.0.
 - [shard-cost](shard-cost.md): a scheduler's work per call, and its behaviour past saturation.
 - [scale-out](scale-out.md): runs on many machines.
+- [time-budget](time-budget.md): where the time goes with 4,000 stock servers.
 
 ## Operations
 

@@ -23,6 +23,7 @@ class CompletionBody(Parameters, kw_only=True):
     """Other fields are ignored."""
 
     messages: Annotated[list[ChatMessage], msgspec.Meta(min_length=1)]
+    model: str = SIMULATED_MODEL
     tools: list[JsonObject] | None = None
     max_completion_tokens: TokenCount | None = None
     stream: bool | None = None
@@ -62,7 +63,7 @@ class Completion:
             "id": f"chatcmpl-{dispatch.call_id}",
             "object": "chat.completion.chunk" if dispatch.is_streaming else "chat.completion",
             "created": int(time.time()),
-            "model": SIMULATED_MODEL,
+            "model": body.model,
         }
         if dispatch.is_streaming:
             exchange.start_stream()
@@ -74,7 +75,7 @@ class Completion:
     def send_result(self, result: Finished) -> None:
         text = result.text[len(self.dispatch.resumed_text) :]
         usage = self._build_usage(result.decode_tokens)
-        usage["prompt_tokens_details"] = {"cached_tokens": result.cached_tokens}
+        usage["prompt_tokens_details"] = self._build_details(result)
         message: JsonObject = {}
         if result.tool_calls:
             message["tool_calls"] = [
@@ -92,6 +93,9 @@ class Completion:
             choice = {"index": 0, "message": message, "finish_reason": result.finish_reason}
             fields = {"choices": [choice], "usage": usage}
             self._exchange.respond(200, _encode_json(self._envelope | fields))
+
+    def _build_details(self, result: Finished) -> JsonObject:
+        return {"cached_tokens": result.cached_tokens}
 
     def _render_delta(self, delta: JsonObject, finish_reason: str | None) -> bytes:
         """Return the event that moves `unsent_text` to the client."""

@@ -59,6 +59,8 @@ def create_stock_server(
 class StandaloneEngine:
     """Runs requests by priority and then by arrival, and evicts the least recently used context."""
 
+    completion_type = Completion
+
     def __init__(
         self, spec: EngineSpec, clock: ModelClock, shared_store: ContextStore | None = None
     ) -> None:
@@ -102,7 +104,7 @@ class StandaloneEngine:
     def _create_completion(self, exchange: Exchange) -> None:
         body = decode_json(_body_decoder, exchange.body, "request body")
         dispatch = self._build_dispatch(body)
-        self._completions[dispatch.attempt_id] = Completion(exchange, body, dispatch)
+        self._completions[dispatch.attempt_id] = self.completion_type(exchange, body, dispatch)
         if dispatch.is_streaming:
             self._unstarted_streams.add(dispatch.attempt_id)
         abort = Abort(dispatch.engine, dispatch.attempt_id)

@@ -1,0 +1,1 @@
+"""Runs stock clients and stock servers around a replicated fleet. See docs/scaling.md."""

@@ -1,0 +1,369 @@
+"""A stock coding agent: it names only its session, streams, calls tools and resends its history."""
+
+import asyncio
+import functools
+import itertools
+import math
+import time
+from array import array
+from collections import Counter
+from typing import NamedTuple
+
+import aiohttp
+import msgspec
+from xxhash import xxh3_64_intdigest
+
+from plas.bench.history import Abandoned, HistoryWriter, Streamed, Submitted, compute_digest
+from plas.bench.live.session import Answer, WrongAnswerError
+from plas.bench.prompt_text import generate_text
+from plas.bench.workload import PrefixPart, WorkloadCall, WorkloadProgram
+from plas.client.errors import build_api_error
+from plas.client.models import Timing, Usage
+from plas.protocol.chat import TOOLS_ROLE, ChatMessage, build_message_segment
+from plas.protocol.segments import BYTES_PER_TOKEN, count_tokens
+from scripts.scale_out.fleet import derive_key
+from scripts.target_fleet.layout import ZONE_COUNT
+from scripts.target_fleet.servers import TOOL_NAME, Directive
+from scripts.target_fleet.workload import Run
+
+MAX_TOKENS = 32_000
+CONTEXT_TOKENS = 262_144
+TOOL_TOKENS, REPLY_TOKENS, TURN_TOKENS = 600, 200, 1800
+"""The sizes into which the recording's prefixes are divided."""
+DIRECTIVE_TOKENS = 8
+MEMORY_RETENTION_S = 600.0
+"""A context that has been idle for longer is loaded from flash."""
+RETRY_DELAY_S = 0.5
+NO_TOOLS = PrefixPart("tools", 0)
+
+_encode = msgspec.json.Encoder().encode
+
+
+class CallRecord(NamedTuple):
+    """A completed call. Durations count from its first request, except those of the server."""
+
+    started_s: float
+    first_token_s: float
+    total_s: float
+    stall_s: float
+    """The longest time without new text or the final event."""
+    retry_count: float
+    is_first: float
+    shard_queue_s: float
+    engine_s: float
+    server_first_token_s: float
+    server_total_s: float
+    request_bytes: float
+    prompt_tokens: float
+    cached_tokens: float
+    output_tokens: float
+    event_count: float
+
+
+class _ToolCall(msgspec.Struct, gc=False):
+    id: str = ""
+
+
+class _Delta(msgspec.Struct, gc=False):
+    content: str | None = None
+    tool_calls: tuple[_ToolCall, ...] = ()
+
+
+class _Choice(msgspec.Struct, gc=False):
+    delta: _Delta
+
+
+class _Usage(msgspec.Struct, gc=False):
+    prompt_tokens: int
+    completion_tokens: int
+    prompt_tokens_details: dict[str, int]
+
+
+class _Event(msgspec.Struct, gc=False):
+    choices: tuple[_Choice, ...] = ()
+    usage: _Usage | None = None
+    timing: Timing | None = None
+    error: dict[str, object] | None = None
+
+
+_decode_event = msgspec.json.Decoder(_Event).decode
+
+
+class _Context(NamedTuple):
+    messages: list[bytes]
+    token_count: int
+    """With the tools."""
+    tool_call_id: str = ""
+
+
+class _Progress(msgspec.Struct):
+    """Of one call, over all its requests."""
+
+    started_at: float
+    last_text_at: float
+    first_text_at: float = math.inf
+    stall_s: float = 0.0
+
+    def record_text(self) -> None:
+        now = time.monotonic()
+        if now - self.last_text_at > self.stall_s:
+            self.stall_s = now - self.last_text_at
+        self.last_text_at = now
+        if now < self.first_text_at:
+            self.first_text_at = now
+
+
+@functools.cache
+def build_tools(part: PrefixPart) -> tuple[bytes, int]:
+    """Return tool definitions of about `part.tokens` tokens, and their exact token count."""
+    properties = {name: {"type": "string", "description": name} for name in ("path", "command")}
+    tools = [
+        {
+            "type": "function",
+            "function": {
+                "name": TOOL_NAME + "_" * index,
+                "description": generate_text(
+                    f"{part.id}/{index}", min(part.tokens, TOOL_TOKENS - 80)
+                ),
+                "parameters": {"type": "object", "properties": properties},
+            },
+        }
+        for index in range(max(1, round(part.tokens / TOOL_TOKENS)))
+    ]
+    return _encode(tools), count_tokens(build_message_segment(ChatMessage(TOOLS_ROLE, tools)))
+
+
+def encode_reply(text: str, tool_call_id: str) -> bytes:
+    message: dict[str, object] = {"role": "assistant", "content": text}
+    if tool_call_id:
+        function = {"name": TOOL_NAME, "arguments": "{}"}
+        message["tool_calls"] = [{"id": tool_call_id, "type": "function", "function": function}]
+    return _encode(message)
+
+
+def encode_input(text: str, tool_call_id: str) -> bytes:
+    if tool_call_id:
+        return _encode({"role": "tool", "tool_call_id": tool_call_id, "content": text})
+    return _encode({"role": "user", "content": text})
+
+
+def encode_turns(key: str, token_count: int) -> list[bytes]:
+    """Return an earlier exchange of `token_count` tokens, with a tool call per `TURN_TOKENS`."""
+    messages, tool_call_id = [], ""
+    for index in itertools.count():
+        if token_count < 2 * TURN_TOKENS:
+            break
+        messages.append(
+            encode_input(generate_text(f"{key}/{index}", TURN_TOKENS - REPLY_TOKENS), tool_call_id)
+        )
+        tool_call_id = f"call_{xxh3_64_intdigest(key.encode()):016x}{index}"
+        messages.append(encode_reply(generate_text(tool_call_id, REPLY_TOKENS - 1), tool_call_id))
+        token_count -= TURN_TOKENS
+    reply_tokens = min(REPLY_TOKENS, token_count // 2)
+    messages.append(encode_input(generate_text(key, token_count - reply_tokens), tool_call_id))
+    if reply_tokens:
+        messages.append(encode_reply(generate_text(f"{key}/reply", reply_tokens), ""))
+    return messages
+
+
+class AgentPool:
+    """What the agents of one worker share. It is the `Driver` of a `ReplayWorker`."""
+
+    def __init__(
+        self, url: str, run: Run, idle_times_s: dict[str, float], history: HistoryWriter
+    ) -> None:
+        self.url, self.run, self.idle_times_s, self.history = url, run, idle_times_s, history
+        self.http = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0),
+            timeout=aiohttp.ClientTimeout(),
+            cookie_jar=aiohttp.DummyCookieJar(),
+        )
+        self.records = array("f")
+        self.unfinished_calls: list[tuple[float, float]] = []
+        """The start and the longest stall of each call that was open at the run's end."""
+        self.error_counts = Counter[str]()
+        self._restored_sessions: set[str] = set()
+
+    def open_session(self, program: WorkloadProgram, _program_id: str) -> "Agent":
+        return Agent(self, program)
+
+    def take_context_loss(self, session: str) -> bool:
+        """Return whether this is the first call of a session whose context was in the lost zone."""
+        run = self.run
+        if run.loss_s is None or time.time() < run.start_at + run.loss_s:
+            return False
+        is_first = session not in self._restored_sessions
+        self._restored_sessions.add(session)
+        return is_first and not xxh3_64_intdigest(session.encode()) % ZONE_COUNT
+
+
+class Agent:
+    """Runs the calls of one turn, like a `Session`, and checks their answers."""
+
+    def __init__(self, pool: AgentPool, program: WorkloadProgram) -> None:
+        self.program, self.program_id = program, program.program_id
+        self._pool = pool
+        self._session = program.session or program.program_id
+        # The part of the prefix that conversations share is their tool definitions.
+        self._tool_part = next((part for part in program.prefix if "/" not in part.id), NO_TOOLS)
+        self._tools, self._tool_tokens = build_tools(self._tool_part)
+        self._child_counts = Counter(call.parent for call in program.calls)
+        self._contexts: dict[str | None, _Context] = {}
+        self._remote_ids: dict[str | None, tuple[str, str]] = {}
+        """The program ID and the call ID that the gateway has given each call."""
+
+    async def run_call(self, call: WorkloadCall) -> Answer:
+        prompt = self._build_prompt(call)
+        max_tokens = min(MAX_TOKENS, CONTEXT_TOKENS - prompt.token_count - 1)
+        head = b'{"model":%b,"messages":[' % _encode(call.model)
+        tail = (
+            b'],"tools":%b,"max_tokens":%d,"stream":true,"stream_options":{"include_usage":true}}'
+            % (self._tools, max_tokens)
+        )
+        parts = [head + prompt.messages[0], *prompt.messages[1:]]
+        parts[-1] += tail
+        progress = _Progress(time.monotonic(), time.monotonic())
+        pool, started_s = self._pool, time.time() - self._pool.run.start_at
+        try:
+            retry_count = 0
+            while not (events := await self._send_request(call, parts, retry_count, progress)):
+                retry_count += 1
+                await asyncio.sleep(RETRY_DELAY_S)
+        except asyncio.CancelledError:
+            progress.record_text()
+            pool.unfinished_calls.append((started_s, progress.stall_s))
+            raise
+        progress.record_text()
+        text, tool_call_id = _join_deltas(events)
+        usage, timing = events[-1].usage, events[-1].timing
+        assert usage is not None and timing is not None
+        actual = (usage.prompt_tokens, usage.completion_tokens, len(text), bool(tool_call_id))
+        calls_tool, token_count = call is not self.program.calls[-1], call.output_tokens
+        expected = (prompt.token_count, token_count, token_count * BYTES_PER_TOKEN, calls_tool)
+        if actual != expected:
+            raise WrongAnswerError(f"call {call.call_id!r} has {actual}, expected {expected}")
+        self._keep_context(call, prompt, text, tool_call_id)
+        details = usage.prompt_tokens_details
+        pool.records.extend(
+            CallRecord(
+                started_s,
+                progress.first_text_at - progress.started_at,
+                progress.last_text_at - progress.started_at,
+                progress.stall_s,
+                retry_count,
+                call.parent is None,
+                timing.shard_queue_s,
+                timing.engine_s,
+                details["first_token_us"] / 1e6,
+                details["last_token_us"] / 1e6,
+                sum(map(len, parts)),
+                usage.prompt_tokens,
+                details["cached_tokens"],
+                token_count,
+                len(events),
+            )
+        )
+        prefill_tokens = usage.prompt_tokens - details["cached_tokens"]
+        totals = Usage(usage.prompt_tokens, details["cached_tokens"], token_count, prefill_tokens)
+        return Answer("completed", text, totals, timing)
+
+    def _build_prompt(self, call: WorkloadCall) -> _Context:
+        program, key = self.program, f"{self.program_id}/{call.call_id}"
+        new_tokens, idle_s = max(call.new_tokens, DIRECTIVE_TOKENS), call.delay_s
+        if call.parent is None:
+            parts = [part for part in program.get_call_prefix(call) if part != self._tool_part]
+            stored_tokens = self._tool_tokens + sum(part.tokens for part in parts)
+            if new_tokens > 2 * TURN_TOKENS:
+                parts.append(PrefixPart(key, new_tokens - TURN_TOKENS))
+                new_tokens = TURN_TOKENS
+            parent = _Context(
+                [message for part in parts for message in encode_turns(part.id, part.tokens)],
+                self._tool_tokens + sum(part.tokens for part in parts),
+            )
+            if call is program.calls[0]:
+                stored_tokens = max(0, stored_tokens - program.cold_prefix_tokens)
+                idle_s = self._pool.idle_times_s[self.program_id]
+        else:
+            parent = self._contexts[call.parent]
+            stored_tokens = parent.token_count
+        if self._pool.take_context_loss(self._session):
+            stored_tokens = min(stored_tokens, self._tool_tokens)
+        is_in_flash, calls_tool = idle_s > MEMORY_RETENTION_S, call is not program.calls[-1]
+        text = Directive(call.output_tokens, calls_tool, stored_tokens, is_in_flash).format_text()
+        text += generate_text(key, new_tokens)[len(text) :]
+        messages = [*parent.messages, encode_input(text, parent.tool_call_id)]
+        return _Context(messages, parent.token_count + new_tokens)
+
+    def _keep_context(
+        self, call: WorkloadCall, prompt: _Context, text: str, tool_call_id: str
+    ) -> None:
+        if self._child_counts[call.call_id]:
+            messages = [*prompt.messages, encode_reply(text, tool_call_id)]
+            token_count = prompt.token_count + call.output_tokens + 1
+            self._contexts[call.call_id] = _Context(messages, token_count, tool_call_id)
+        self._child_counts[call.parent] -= 1
+        if not self._child_counts[call.parent]:
+            self._contexts.pop(call.parent, None)
+
+    async def _send_request(
+        self, call: WorkloadCall, parts: list[bytes], retry_count: int, progress: _Progress
+    ) -> list[_Event] | None:
+        """Return the events of a complete stream, or None if the request must be repeated."""
+        pool, tenant, sent_at = self._pool, self.program.tenant, time.time()
+        headers = {
+            "Authorization": f"Bearer {derive_key(tenant)}",
+            "Content-Type": "application/json",
+            "X-Claude-Code-Session-Id": self._session,
+            "X-Stainless-Retry-Count": str(retry_count),
+        }
+        chunks, key = [], None
+        try:
+            async with pool.http.post(pool.url, data=b",".join(parts), headers=headers) as response:
+                if response.status != 200:
+                    pool.error_counts[f"HTTP {response.status}"] += 1
+                    if response.status >= 500:
+                        return None
+                    retry_after_s = float(response.headers.get("Retry-After", 1))
+                    raise build_api_error(response.status, await response.read(), retry_after_s)
+                key = self._record_submission(call, response, sent_at)
+                async for chunk in response.content.iter_any():
+                    chunks.append(chunk)
+                    if b'{"content":' in chunk:
+                        progress.record_text()
+        except (aiohttp.ClientError, OSError) as error:
+            pool.error_counts[type(error).__name__] += 1
+        except asyncio.CancelledError:
+            if key is not None:
+                pool.history.write(Abandoned(time.time(), *key))
+            raise
+        if key is None:
+            return None
+        lines = b"".join(chunks).split(b"\n\n")[:-1]
+        events = [_decode_event(line[6:]) for line in lines if line.startswith(b"data: {")]
+        if error_event := events and events[-1].error:
+            pool.error_counts[str(error_event.get("code"))] += 1
+        is_complete = not error_event and lines[-1:] == [b"data: [DONE]"]
+        digest = compute_digest(_join_deltas(events)[0])
+        pool.history.write(Streamed(time.time(), *key, digest, is_complete))
+        return events if is_complete else None
+
+    def _record_submission(
+        self, call: WorkloadCall, response: aiohttp.ClientResponse, sent_at: float
+    ) -> tuple[str, str, str]:
+        """The history has the gateway's IDs, which only the response reveals."""
+        ids = (response.headers["X-Program-Id"], response.headers["X-Call-Id"])
+        self._remote_ids[call.call_id] = ids
+        dependencies = map(self._remote_ids.__getitem__, call.depends_on)
+        depends_on = tuple(call_id for program_id, call_id in dependencies if program_id == ids[0])
+        key = (self.program.tenant, *ids)
+        self._pool.history.write(Submitted(sent_at, *key, depends_on, call.model or ""))
+        return key
+
+
+def _join_deltas(events: list[_Event]) -> tuple[str, str]:
+    """Return the text and the ID of the tool call."""
+    deltas = [event.choices[0].delta for event in events if event.choices]
+    return (
+        "".join([delta.content or "" for delta in deltas]),
+        "".join([tool_call.id for delta in deltas for tool_call in delta.tool_calls]),
+    )

@@ -1,0 +1,206 @@
+"""Combines the samples, calls and verdicts of all machines."""
+
+import json
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import ArrayLike
+
+from scripts.target_fleet.agent import CallRecord
+from scripts.target_fleet.check import fetch_file
+from scripts.target_fleet.layout import Layout
+from scripts.target_fleet.load import WorkerResult
+from scripts.target_fleet.machine import SAMPLES_FILE
+from scripts.target_fleet.workload import Run
+
+PLAS_ROLES = ("gateway", "scheduler", "engine", "store")
+TIMELINE_INTERVAL_S = 30
+STALL_LIMIT_S = 35
+
+Sample = dict[str, Any]
+
+
+def list_quantiles(values: ArrayLike, shares: Sequence[float] = (0.5, 0.9, 1)) -> list[float]:
+    if not np.size(values):
+        return []
+    return [float(f"{x:.4g}") for x in np.quantile(np.asarray(values), shares, method="higher")]
+
+
+def summarize_slowdowns(programs: Sequence[tuple[float, float, float]]) -> dict[str, object]:
+    _, alone_s, completion_s = np.reshape(programs, (-1, 3)).T
+    return {
+        "programs": len(programs),
+        "p50_p90_p99": list_quantiles(completion_s / alone_s, (0.5, 0.9, 0.99)),
+        "p99_with_2_s_floor": list_quantiles(completion_s / np.maximum(alone_s, 2), (0.99,)),
+    }
+
+
+def summarize_resources(samples: dict[str, list[Sample]], start_at: float, end_at: float) -> Sample:
+    """Return the mean rates between the two times, by role and by machine."""
+    rates_by_role, machines = defaultdict[str, dict[str, Any]](dict), {}
+    for host, all_samples in samples.items():
+        window = [sample for sample in all_samples if start_at <= sample["time_s"] <= end_at + 1]
+        if len(window) < 2:
+            continue
+        first, last = window[0], window[-1]
+        duration_s, known_cores = last["time_s"] - first["time_s"], 0.0
+        for name in first["processes"].keys() & last["processes"].keys():
+            rates = np.subtract(last["processes"][name], first["processes"][name]) / duration_s
+            rates[-1] = last["processes"][name][-1]
+            rates_by_role[name.partition("-")[0]][f"{host}/{name}"] = rates
+            known_cores += rates[0] + rates[1]
+        cores = {k: (v - first["cpu_s"][k]) / duration_s for k, v in last["cpu_s"].items()}
+        busy_cores = sum(cores[name] for name in ("user", "nice", "system", "irq", "softirq"))
+        sent = [v - first["sent_bytes"][k] for k, v in last["sent_bytes"].items() if k != "lo"]
+        machines[host] = {
+            "busy": busy_cores,
+            "other": busy_cores - known_cores,
+            "stolen": cores["steal"],
+            "disk_wait": cores["iowait"],
+            "sent_mb_s": max(sent, default=0) / duration_s / 1e6,
+            "free_gb": last["free_memory_bytes"] / 1e9,
+            "loop_s": last["loop_s"],
+        }
+    roles = {}
+    for role, processes in sorted(rates_by_role.items()):
+        user, system, core_wait, written, memory = np.array([*processes.values()]).T
+        roles[role] = {
+            "processes": len(processes),
+            "user_system_core_wait": [round(x.sum(), 2) for x in (user, system, core_wait)],
+            "busy_p50_p90_max": list_quantiles(user + system),
+            "busiest": [*processes][np.argmax(user + system)],
+            "written_mb_s": round(written.sum() / 1e6, 1),
+            "memory_gb_p50_p90_max": list_quantiles(memory / 1e9),
+        }
+    plas_rates = [rates for role in PLAS_ROLES for rates in rates_by_role[role].values()]
+    return {
+        "plas_cores": round(sum(rates[0] + rates[1] for rates in plas_rates), 1),
+        "roles": roles,
+        "machines": {
+            host: " ".join(f"{name}={value:.2f}" for name, value in values.items())
+            for host, values in machines.items()
+        },
+    }
+
+
+def summarize_calls(calls: np.ndarray) -> Sample:
+    """The phases add up to `total`. `slowest_*` are their means over the slowest 1% by that one."""
+    call = CallRecord(*calls.T)
+    host_queue_s = call.engine_s - call.server_total_s
+    before_s = call.first_token_s - call.server_first_token_s
+    phases = {
+        "shard_queue": call.shard_queue_s,
+        "host_queue": host_queue_s,
+        "path_to_first_token": before_s - call.shard_queue_s - host_queue_s,
+        "server_first_token": call.server_first_token_s,
+        "server_decode": call.server_total_s - call.server_first_token_s,
+        "path_after_last_token": call.total_s - call.server_total_s - before_s,
+        "total": call.total_s,
+        "first_token": call.first_token_s,
+        "outside_server": call.total_s - call.server_total_s,
+    }
+    summary: Sample = {
+        "p50_p90_p99_max_s": {k: list_quantiles(v, (0.5, 0.9, 0.99, 1)) for k, v in phases.items()},
+        "means": dict(zip(CallRecord._fields, calls.mean(0, float).round(3).tolist(), strict=True)),
+        "median_prompt_tokens": list_quantiles(call.prompt_tokens, (0.5,)),
+    }
+    traits = phases | {
+        name: getattr(call, name) for name in CallRecord._fields[4:6] + CallRecord._fields[-4:]
+    }
+    for name in ("total", "first_token", "outside_server"):
+        is_slow = phases[name] >= np.quantile(phases[name], 0.99)
+        means = {key: float(f"{values[is_slow].mean():.4g}") for key, values in traits.items()}
+        summary[f"slowest_{name}"] = means
+    return summary
+
+
+def summarize_checks(reports: list[Sample]) -> Sample:
+    coverage, violations = Counter[str](), []
+    for report in reports:
+        coverage.update(report["coverage"])
+        violations += report["violations"]
+    coverage["longest_wait_s"] = max(r["coverage"]["longest_wait_s"] for r in reports)
+    return {
+        "coverage": coverage,
+        "violation_counts": Counter(violation["check"] for violation in violations),
+        "examples": {violation["check"]: violation for violation in violations},
+    }
+
+
+def fetch_worker_files(layout: Layout, name_format: str) -> list[bytes]:
+    return [
+        fetch_file(layout.clients[index % len(layout.clients)], name_format.format(index))
+        for index in range(layout.count_workers())
+    ]
+
+
+def summarize_run(layout: Layout, run: Run, start_s: float, end_s: float) -> Sample:
+    """The CPU time and the calls' phases are those between `start_s` and `end_s`."""
+    samples = {
+        host: [json.loads(line) for line in fetch_file(host, SAMPLES_FILE).split(b"\n")[:-1]]
+        for host in layout.list_hosts()
+    }
+    files = fetch_worker_files(layout, f"load-{run.name}-{{}}.msgpack")
+    results = [msgspec.msgpack.decode(data, type=WorkerResult) for data in files]
+    calls_by_worker = [
+        np.frombuffer(result.calls, np.float32).reshape(-1, len(CallRecord._fields))
+        for result in results
+    ]
+    calls = np.concatenate(calls_by_worker)
+    call = CallRecord(*calls.T)
+    ended_s, programs = (
+        call.started_s + call.total_s,
+        [p for r in results for p in r.short_programs],
+    )
+    unfinished = [stall_s for result in results for _, stall_s in result.unfinished_calls]
+    stalls_s = np.concatenate([call.stall_s, unfinished])
+    timeline = []
+    for time_s in range(0, int(run.duration_s), TIMELINE_INTERVAL_S):
+        until_s = time_s + TIMELINE_INTERVAL_S
+        resources = summarize_resources(samples, run.start_at + time_s, run.start_at + until_s)
+        is_started = (call.started_s >= time_s) & (call.started_s < until_s)
+        rate = np.sum((ended_s >= time_s) & (ended_s < until_s)) / TIMELINE_INTERVAL_S
+        outside_s = list_quantiles((call.total_s - call.server_total_s)[is_started], (0.5, 0.99))
+        slowdowns = summarize_slowdowns([p for p in programs if time_s <= p[0] < until_s])
+        timeline.append(
+            f"{time_s} s: {rate:.0f} calls/s, {resources['plas_cores']} cores, outside server "
+            f"{outside_s}, stall {list_quantiles(call.stall_s[is_started], (0.99, 1))}, "
+            f"short {slowdowns['p50_p90_p99']}"
+        )
+    last_samples = [items[-1] for items in samples.values()]
+    summary = {
+        "calls": len(calls),
+        "calls_per_s": round(np.sum((ended_s >= start_s) & (ended_s < end_s)) / (end_s - start_s)),
+        "live_programs": sum(result.peak_live_program_count for result in results),
+        "rejected_programs": sum(result.rejected_program_count for result in results),
+        "failed_programs": sum(len(result.program_errors) for result in results),
+        "program_errors": [error for result in results for error in result.program_errors][:5],
+        "request_errors": sum((Counter(result.error_counts) for result in results), Counter()),
+        "exited_processes": [name for sample in last_samples for name in sample["exited"]],
+        "short_slowdown": summarize_slowdowns(programs),
+        "short_p99_by_worker": [
+            summarize_slowdowns(result.short_programs)["p50_p90_p99"][2:] for result in results
+        ],
+        "stall_s_p50_p99_p999_max": list_quantiles(stalls_s, (0.5, 0.99, 0.999, 1)),
+        "calls_stalled_over_limit": int(np.sum(stalls_s > STALL_LIMIT_S)),
+        "ready_s": list_quantiles([item["ready_s"] for item in last_samples if "ready_s" in item]),
+        "worker_ended_s": list_quantiles([result.ended_s for result in results]),
+        "worker_p99_lag_s": list_quantiles([result.p99_lag_s for result in results]),
+        "timeline": timeline,
+        **summarize_resources(samples, run.start_at + start_s, run.start_at + end_s),
+        **summarize_calls(calls[(call.started_s >= start_s) & (call.started_s < end_s)]),
+    }
+    if (loss_s := run.loss_s) is not None:
+        is_open = (call.started_s < loss_s) & (ended_s > loss_s)
+        summary["open_at_loss"] = int(is_open.sum())
+        summary["open_at_loss_stall_s"] = list_quantiles(call.stall_s[is_open], (0.5, 0.9, 0.99, 1))
+        summary["stalled_over_limit"] = summarize_calls(
+            calls[call.stall_s >= min(STALL_LIMIT_S, call.stall_s.max())]
+        )
+        summary["longest_stall_by_worker_s"] = list_quantiles(
+            [CallRecord(*item.T).stall_s.max() for item in calls_by_worker]
+        )
+    return summary

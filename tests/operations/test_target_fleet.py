@@ -1,0 +1,93 @@
+"""The layout, the workload and the simulated store of the target fleet's benchmark."""
+
+from collections import Counter
+
+import msgspec
+import pytest
+
+from plas.bench.outcomes import compute_program_cost
+from plas.bench.workload import (
+    PrefixPart,
+    WorkloadCall,
+    WorkloadProgram,
+    validate_calls,
+    write_workload,
+)
+from plas.protocol.chat import ChatMessage, build_message_segment
+from plas.protocol.segments import count_tokens
+from scripts.target_fleet.agent import encode_turns
+from scripts.target_fleet.layout import MODEL_SHARES, ZONE_COUNT, Layout
+from scripts.target_fleet.machine import build_proxy_config
+from scripts.target_fleet.servers import DirectedStore, Directive
+from scripts.target_fleet.workload import RESUMED_SUFFIX, Run, list_live_programs, sample_programs
+
+HOSTS = [f"host{index}" for index in range(6)]
+LAYOUT = Layout("host0", HOSTS[:3], HOSTS, HOSTS, HOSTS, 4000, 3, 18, 9, 36, 54, 9, 1.0)
+
+
+@pytest.fixture
+def run(tmp_path):
+    calls = [WorkloadCall("c0", (), None, 0.0, 20_000, 500)]
+    calls += [WorkloadCall(f"c{n + 1}", (f"c{n}",), f"c{n}", 20.0, 2000, 500) for n in range(9)]
+    program = WorkloadProgram("p", "a", 0.0, (PrefixPart("tools", 5000),), calls)
+    write_workload(path := tmp_path / "conversations.jsonl", [program])
+    return Run("peak", str(path), 0.1, 1, 2100.0, 300.0, 30.0, None, 0.0)
+
+
+def test_each_zone_has_a_third_of_each_cell_and_model():
+    hosts = LAYOUT.list_engine_hosts()
+    counts = Counter(
+        (HOSTS.index(host.host) % ZONE_COUNT, host.cell, model)
+        for host in hosts
+        for model in host.models
+    )
+    assert counts.total() == 4000
+    for (_, _, model), count in counts.items():
+        assert count == pytest.approx(MODEL_SHARES[model] * 4000 / 9, rel=0.35)
+    schedulers = Counter(
+        (HOSTS.index(item.host) % ZONE_COUNT, item.cell) for item in LAYOUT.list_schedulers()
+    )
+    assert list(schedulers.values()) == [3] * 9
+
+
+def test_proxy_configuration_has_every_gateway():
+    text = build_proxy_config(LAYOUT)
+    for gateway in LAYOUT.list_gateways():
+        assert text.count(f"server gateway {gateway.get_address()}\n") == 1
+        assert text.count(f"abns@host0-gateway-{gateway.port}") == 3
+
+
+def test_programs_offer_the_load_and_swing_threefold(run):
+    programs = [p for p in sample_programs(LAYOUT, run, 0) if p.arrival_s >= 2400]
+    service_s = sum(compute_program_cost(program).service_s for program in programs)
+    assert service_s / 2400 == pytest.approx(0.1 * 4000 / 54, rel=0.05)
+    counts = Counter(int(program.arrival_s - 2400) // 240 for program in programs)
+    assert (counts[7] + counts[8]) / (counts[0] + counts[1]) == pytest.approx(3, rel=0.2)
+
+
+def test_resumed_program_keeps_the_prompt_sizes_of_its_remaining_calls(run):
+    programs, _ = list_live_programs(LAYOUT, run, 0)
+    resumed = [program for program in programs if program.program_id.endswith(RESUMED_SUFFIX)]
+    assert len({len(program.calls) for program in resumed}) > 5
+    for program in resumed:
+        validate_calls(program)
+        first_call = program.calls[0]
+        context_tokens = sum(part.tokens for part in program.get_call_prefix(first_call))
+        assert context_tokens == 25_500 + 2500 * (9 - len(program.calls))
+        assert 0 <= program.arrival_s < 60
+
+
+@pytest.mark.parametrize("token_count", [1, 54, 3599, 3600, 100_001])
+def test_earlier_turns_have_the_tokens_of_their_prefix_part(token_count):
+    messages = [msgspec.json.decode(m, type=ChatMessage) for m in encode_turns("k", token_count)]
+    assert count_tokens(b"".join(map(build_message_segment, messages))) == token_count
+
+
+def test_store_loads_only_what_the_directive_states():
+    store = DirectedStore()
+    for prompt, is_in_flash in ((b"recent", 0), (b"old", 1)):
+        text = Directive(10, 1, 90_000, is_in_flash).format_text() + "text"
+        store.directives[prompt] = Directive.parse_text(text)
+    [(end_tokens, memory_s)], [(_, flash_s)] = (store.list_loads(p, 0) for p in store.directives)
+    assert (end_tokens, flash_s / memory_s) == (90_000, pytest.approx(87 / 25, rel=0.05))
+    assert store.list_loads(b"recent", 90_000) == store.list_loads(b"unknown", 0) == []
