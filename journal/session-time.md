@@ -1,0 +1,41 @@
+# Where the time of agent sessions goes
+
+The main job: recorded Claude Code conversations as a swing, on 16 stock `shared-cache-ssd` engines, with stock clients.
+`experiments/time_breakdown.py WORKLOAD --details` measures each step of the simulated servers, and each call on a program's critical path.
+
+## The limit
+
+A step costs 8 ms, and advances at most one device cache of contexts by one token. With full caches, this traffic needs 0.507 s of
+step overhead and 0.098 s of cold prefixes per second of load. No policy therefore carries more than 1 / 1.605 = **0.62**.
+With caches that are 80% full the figure is 0.58, and with one engine of 16 reserved it is 0.54.
+
+## Before late calls were ordered by attained service
+
+Seed 1, four periods, at a7cc75af. Four periods fail at 0.58. Twelve fail earlier, because the backlog outlasts the troughs.
+
+| Share of the engines' time | 0.50 | 0.55 | 0.58 |
+|---|---|---|---|
+| Decoding | 0.358 | 0.379 | 0.380 |
+| Prefill of new tokens | 0.123 | 0.134 | 0.137 |
+| Prefill of cold prefixes, and recomputation (which is under 0.001) | 0.050 | 0.055 | 0.057 |
+| Step overhead | 0.453 | 0.422 | 0.414 |
+| of which with the cache under 60% full | 0.155 | 0.047 | 0.038 |
+| of which at 60% to 80% | 0.244 | 0.282 | 0.245 |
+| Idle, nearly all on the reserved engine | 0.016 | 0.010 | 0.012 |
+| Queued calls, median and peak | 38; 343 | 228; 579 | 382; 783 |
+| Short p99 slowdown | 2.37 | 2.73 | **3.87** |
+
+Short programs' time, in multiples of their time alone:
+
+| Phase | Typical, 0.50 | Slowest 1%, 0.50 | Typical, 0.58 | Slowest 1%, 0.58 |
+|---|---|---|---|---|
+| Median time alone, s | 66 | 0.26 | 72 | 6.0 |
+| The shard's queue | 0.03 | 0.18 | 0.23 | 1.99 |
+| The server's queue | 0.00 | 0.06 | 0.00 | 0.01 |
+| Loading the context | 0.03 | 1.55 | 0.04 | 1.27 |
+| Prefill, and waiting for other prefills | 0.08 | 0.17 | 0.13 | 0.49 |
+| Decoding | 0.50 | 1.16 | 0.62 | 1.06 |
+| Tools | 0.62 | 0.10 | 0.56 | 0.36 |
+
+At 0.50 the slowest programs are turns of a quarter of a second whose context comes from the store. At 0.58 they wait in the shard's
+queue, while two thirds of the steps run with the cache under 80% full. So the engines are busy, but with short batches.
