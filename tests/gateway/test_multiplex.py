@@ -17,6 +17,7 @@ from plas.protocol import calls
 from plas.protocol.chat import decompress_content
 from plas.protocol.multiplex import (
     COMPRESSION_HEADER,
+    MAX_BATCH_BYTES,
     UPLOAD_NOTICE,
     CompressedSpan,
     ConnectionId,
@@ -211,3 +212,15 @@ def test_backlog_of_small_frames_is_reported_as_an_upload(scripted):
         time.sleep(0.3)
         send_bytes(channel, frame[10:] + frame[:10])
         assert read_frame(channel) == [UPLOAD_NOTICE]
+
+
+def test_backlog_of_requests_is_answered_in_small_frames(channel):
+    request_count, body = 8000, bytes(2048)
+    data = encode_frame([Request(index, "PUT", "/", "", body) for index in range(request_count)])
+    sender = threading.Thread(target=send_bytes, args=(channel, data))
+    sender.start()
+    frame_lengths = []
+    while sum(frame_lengths) < request_count:
+        frame_lengths.append(len(read_frame(channel)))
+    sender.join()
+    assert max(frame_lengths) * len(body) <= 2 * MAX_BATCH_BYTES

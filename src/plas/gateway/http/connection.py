@@ -19,6 +19,9 @@ PARSE_STEP_BYTES = 2048
 so this bounds the number of queued requests, and a request with a JSON body takes one step."""
 LINGER_S = 5
 """How long a client can go on sending after an error, before a reset may discard that error."""
+LARGE_READ_BYTES = 128 * 1024
+"""After such a read, an upgraded connection waits for the next iteration of the event loop, which
+would otherwise handle megabytes of requests before it sends one of them or reads any reply."""
 TLS_CLOSE_INTERVAL_S = 1.0
 TLS_WRITE_BYTES = 128 * 1024
 """A TLS transport passes whole writes to its TCP transport, whose buffer it does not count."""
@@ -110,6 +113,9 @@ class HttpConnection(asyncio.Protocol):
         elif self._upgraded_protocol is not None:
             self._deadline_tick = self.server.tick + self.server.limits.idle_timeout_s
             self._upgraded_protocol.data_received(data)
+            if len(data) >= LARGE_READ_BYTES:
+                self._update_reading(can_read=False)
+                asyncio.get_running_loop().call_soon(self._update_reading)
 
     def eof_received(self) -> None:
         self._has_received_eof = True
@@ -290,8 +296,9 @@ class HttpConnection(asyncio.Protocol):
             exchange.is_keep_alive = False  # The start of the next request is unknown.
             self.server.send_error(exchange, error)
 
-    def _update_reading(self) -> None:
-        should_read = not (self._is_blocked or self.queued_exchanges or self._input_error)
+    def _update_reading(self, can_read: bool = True) -> None:
+        is_waiting = self._is_blocked or self.queued_exchanges or self._input_error
+        should_read = can_read and not is_waiting
         if should_read != self._is_reading and not self._transport.is_closing():
             self._is_reading = should_read
             if should_read:
