@@ -22,7 +22,6 @@ from plas.bench.live.resources import measure_roles
 from plas.cli.bench import TIME_SCALE
 from plas.launcher.sizing import choose_fleet_size
 from plas.launcher.topology import split_evenly
-from plas.runtime.huge_pages import build_huge_page_environment
 from scripts.scale_out.fleet import derive_key
 
 STARTUP_S = 20
@@ -215,7 +214,6 @@ def measure_clients(arguments: argparse.Namespace) -> dict:
 def main() -> None:
     arguments = parse_arguments()
     arguments.directory.mkdir(mode=0o700, parents=True)
-    os.environ.update(build_huge_page_environment())  # As `plas up` does.
     sleep_until(arguments.start_at)
     if arguments.host in arguments.client_machines:
         result = measure_clients(arguments)

@@ -13,7 +13,6 @@ import psutil
 from plas.deploy.data_directory import CONFIG_FILE
 from plas.launcher.cluster import watch_for_stop
 from plas.runtime.children import PLAS_COMMAND, spawn_child
-from plas.runtime.huge_pages import build_huge_page_environment
 from scripts.target_fleet.layout import PROXY_PORT, Layout
 
 PROXY_CONFIG_PATH = Path(__file__).parents[2] / "deploy" / "haproxy.cfg"
@@ -138,7 +137,6 @@ def run_machine(layout: Layout, directory: Path, store_directory: Path) -> None:
         name: spawn_child(
             [str(argument) for argument in command],
             directory / "logs" / f"{name}.log",
-            extra_environment={} if name.startswith("store") else build_huge_page_environment(),
         )
         for name, command in list_commands(layout, directory, store_directory).items()
     }

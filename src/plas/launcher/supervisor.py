@@ -18,7 +18,6 @@ from plas.deploy.data_directory import (
 from plas.launcher.log_forwarding import LogForwarder
 from plas.runtime.children import PLAS_COMMAND, spawn_child
 from plas.runtime.config import ConfigError
-from plas.runtime.huge_pages import build_huge_page_environment
 from plas.runtime.reload import STATUS_FILE_VARIABLE, read_reload_status
 
 STOP_TIMEOUT_S = 10.0
@@ -30,7 +29,6 @@ MIN_RESTART_DELAY_S = 0.1
 MAX_RESTART_DELAY_S = 5.0
 STABLE_UPTIME_S = 10.0
 LOG_TAIL_BYTES = 2000
-HUGE_PAGE_ROLES = ("engine", "gateway", "scheduler")
 RELOAD_SUBDIRECTORY = "reloads"
 
 logger = logging.getLogger(__name__)
@@ -192,8 +190,6 @@ class Supervisor:
         log_path, status_path = self._get_log_path(spec), self._get_status_path(spec)
         status_path.unlink(missing_ok=True)
         environment = {STATUS_FILE_VARIABLE: str(status_path)}
-        if spec.role in HUGE_PAGE_ROLES:
-            environment |= build_huge_page_environment()
         # The child inherits the mask, so a reload cannot kill it before it has a handler.
         previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
         try:

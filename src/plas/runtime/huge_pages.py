@@ -1,27 +1,39 @@
-"""Transparent huge pages for Python processes that access a large heap at random."""
+"""Transparent huge pages for Python processes that access a large heap at random.
 
-import os
-import platform
+Python's allocator never asks for them. See journal/call-rate-limit.md for the alternatives.
+"""
+
+import ctypes
+import functools
+import re
+import threading
+import time
 from pathlib import Path
 
 HUGE_PAGE_MODE_PATH = Path("/sys/kernel/mm/transparent_hugepage/enabled")
-MIN_GLIBC_VERSION = (2, 35)
-# Python's own allocator never asks for huge pages, and glibc's does only with this tunable.
-# The other two make `malloc` nearly as fast for small objects, and retain at most 34 MB per thread.
-_TUNABLES = "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=1024:glibc.malloc.mxfast=0"
-_VARIABLES = {"PYTHONMALLOC": "malloc", "GLIBC_TUNABLES": _TUNABLES}
+COLLAPSE_INTERVAL_S = 3.0
+MADV_COLLAPSE = 25
+"""It copies the used pages of a range into huge pages. Linux before 6.1 rejects it."""
+
+_HEAP_MAPPING = re.compile(rb"^(\w+)-(\w+) rw-p 0+ 00:00 0 *(?:\[heap\])?$", re.MULTILINE)
 
 
-def build_huge_page_environment() -> dict[str, str]:
-    """Return the variables to add for a child process. See journal/engine-host.md for the gain.
+@functools.cache
+def start_heap_collapse() -> None:
+    """Run `collapse_heap` in a thread from now on, unless the system has disabled huge pages."""
+    if HUGE_PAGE_MODE_PATH.exists() and "[never]" not in HUGE_PAGE_MODE_PATH.read_text():
+        threading.Thread(target=_repeat_collapse, name="huge-pages", daemon=True).start()
 
-    There are none if the system lacks support, or if the user has set one of them.
-    """
-    library, version = platform.libc_ver()
-    if library != "glibc" or tuple(map(int, version.split(".")[:2])) < MIN_GLIBC_VERSION:
-        return {}
-    try:
-        is_disabled = "[never]" in HUGE_PAGE_MODE_PATH.read_text()
-    except OSError:
-        return {}
-    return {} if is_disabled or _VARIABLES.keys() & os.environ.keys() else dict(_VARIABLES)
+
+def collapse_heap() -> None:
+    """A range that fails, as without a free huge page, only keeps its small pages."""
+    madvise = ctypes.CDLL(None).madvise
+    for bounds in _HEAP_MAPPING.findall(Path("/proc/self/maps").read_bytes()):
+        start, end = (int(bound, 16) for bound in bounds)
+        madvise(ctypes.c_void_p(start), ctypes.c_size_t(end - start), MADV_COLLAPSE)
+
+
+def _repeat_collapse() -> None:
+    while True:
+        time.sleep(COLLAPSE_INTERVAL_S)
+        collapse_heap()

@@ -17,7 +17,6 @@ from plas.bench.simulator.settings import SimulationSettings, WorkloadSource
 from plas.bench.simulator.shard import ShardSimulation, SimulationResult
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample, merge_timelines
 from plas.runtime.garbage_collection import configure_garbage_collector
-from plas.runtime.huge_pages import build_huge_page_environment
 
 PROGRESS_INTERVAL_S = 0.2
 PROCESS_CONTEXT = multiprocessing.get_context("spawn")
@@ -42,13 +41,9 @@ def open_worker_pool(
 ) -> Iterator[ProcessPoolExecutor]:
     """Jobs that have not started by the end of the block are cancelled."""
     executor = ProcessPoolExecutor(worker_count, PROCESS_CONTEXT, _start_worker, (initializer,))
-    variables = build_huge_page_environment()
-    os.environ.update(variables)  # A pool has no parameter for its workers' environment.
     try:
         yield executor
     finally:
-        for name in variables:
-            del os.environ[name]
         executor.shutdown(cancel_futures=True)
 
 
