@@ -192,10 +192,11 @@ def main():
         float(options[options.index(o) + 1]) for o in ("--warmup-s", "--duration-s")
     )
     directory.mkdir()
+    script = str(Path(__file__).absolute())
     (directory / "sitecustomize.py").write_text(
         "import runpy, sys\n"
         "if {'scheduler', '--multiprocessing-fork'} & set(sys.orig_argv):\n"
-        f"    runpy.run_path({str(Path(__file__).absolute())!r})['install_probes']({str(directory)!r})\n"
+        f"    runpy.run_path({script!r})['install_probes']({str(directory)!r})\n"
     )
     command = [sys.executable, "-m", "plas", "bench", "--store", "postgres", *options]
     command += ["--data-dir", directory / "data", "--report", directory / "report.json"]
