@@ -196,6 +196,13 @@ def test_store_that_is_slower_than_a_recompute_does_not_count_but_is_predicted()
         assert prediction == pytest.approx((HISTORY_TOKENS, load_s))
 
 
+def test_first_loads_that_wait_behind_prefills_do_not_make_a_store_slow():
+    learner = TierLearner()
+    for load_s in (5.0, 0.3, 5.0, 5.0, 0.3, 0.3):
+        record_lookup(learner, 10.0, HISTORY_TOKENS, load_s)
+        assert learner.estimate.is_shared
+
+
 def test_rare_waits_and_misses_do_not_replace_the_estimate():
     learner = TierLearner()
     for index in range(100):

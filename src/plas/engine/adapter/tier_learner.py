@@ -100,8 +100,10 @@ class _Samples:
         self._median_loads: list[_Load | None] = [None] * AGE_BIN_COUNT
 
     def has_fast_hits(self) -> bool:
-        load = next(filter(None, self._median_loads), None)
-        return self.has_hits and (load is None or load.token_s < load.recompute_token_s)
+        """Noise only adds delay, so it takes most of a full set of samples to show a slow tier."""
+        loads: Iterable[_Load] = next(filter(None, self._loads), ())
+        slow_count = sum(load.token_s >= load.recompute_token_s for load in loads)
+        return self.has_hits and 2 * slow_count <= SAMPLE_COUNT
 
     def add_load(self, index: int, load: _Load) -> None:
         self._loads[index].append(load)
