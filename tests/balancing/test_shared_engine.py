@@ -53,7 +53,7 @@ def test_each_shard_gets_only_the_previews_of_its_attempts(owners, hosted):
     for attempt_id, owner in enumerate(owners):
         owner.send_commands(build_dispatch(attempt_id))
     items = [(attempt_id, 0, 1, "text", 2) for attempt_id in range(3)]
-    hosted.apply_update(lambda now: hosted.engine.accept_runs([], items, now), 0.0)
+    hosted.apply_update(lambda now: hosted.engine.report_previews(items, now), 0.0)
     assert [owner.take_reports(Previews) for owner in owners] == [
         [Previews([item])] for item in items[:2]
     ]

@@ -142,7 +142,7 @@ class StreamReader:
 @given(
     draw_streams(),
     st.lists(st.integers(0, 10_000), max_size=2),
-    st.lists(st.integers(0, 10_000), max_size=2),
+    st.lists(st.integers(0, 10_000), max_size=12),
     st.randoms(use_true_random=False),
 )
 def test_answer_is_that_of_the_server_for_any_split(stream, cuts, merges, generator):
@@ -211,6 +211,15 @@ def test_run_is_previewed_only_once_a_client_reads_it():
     reader.engine.handle_command(Stream(0, 0), reader.harness.now)
     reader.read_events(events[2:])
     assert reader.assemble_previews() == {TEXT_CHANNEL: "abc"}
+
+
+def test_run_continues_through_chunks_of_several_events():
+    reader = StreamReader()
+    events = [build_event({"content": token}, count) for count, token in enumerate("abcdef", 1)]
+    reader.read_events([b"".join(events[:2])])
+    reader.read_events([b"".join(events[2:5]), events[5]])
+    [previews] = reader.harness.list_reports(Previews)
+    assert [item[2:] for item in previews.items] == [(2, "cdef", 6)]
 
 
 def test_run_continues_when_the_creation_time_changes_again():

@@ -342,7 +342,7 @@ class Enrolment:
                 answered_at = now
                 if connections and not completion.finish_reason:
                     self._poller.add_stream(attempt_id, connections[-1])
-                    self._host.polls.add_poll(engine.spec.engine, self._read_streams)
+                    self._host.add_poll(engine, self._read_streams)
             if needs_update:
                 self._host.update_engine(engine, engine.advance)
 

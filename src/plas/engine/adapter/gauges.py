@@ -1,6 +1,7 @@
 """Reads the load that each kind of server reports."""
 
 import contextlib
+import re
 
 import msgspec
 from prometheus_client.parser import text_string_to_metric_families
@@ -13,6 +14,8 @@ VLLM_METRIC_NAMES = (
     "vllm:num_requests_waiting",
     "vllm:generation_tokens_total",
 )
+
+_find_vllm_lines = re.compile(rf"\n(?:{'|'.join(VLLM_METRIC_NAMES)})[^\r\n]*".encode()).findall
 
 
 class ServerLoad(msgspec.Struct, frozen=True):
@@ -66,9 +69,9 @@ async def fetch_load(client: ServerClient, kind: ServerKind, open_count: int) ->
 
 
 def _parse_vllm_metrics(body: bytes) -> ServerLoad:
-    lines = (line for line in body.decode().splitlines() if line.startswith(VLLM_METRIC_NAMES))
+    lines = b"".join(_find_vllm_lines(b"\n" + body)).decode()
     totals: dict[str, int] = {}
-    for family in text_string_to_metric_families("\n".join(lines)):
+    for family in text_string_to_metric_families(lines):
         for sample in family.samples:
             totals[sample.name] = totals.get(sample.name, 0) + int(sample.value)
     running_count, waiting_count, output_tokens = (totals[name] for name in VLLM_METRIC_NAMES)

@@ -40,11 +40,11 @@ class Output:
         self.close_run()
         self.completion.add_chunk(chunk)
 
-    def open_run(self, event: bytes) -> Run | None:
-        """Return the run that continues the latest `event`. `completion` lacks its text for now."""
+    def open_run(self, events: bytes) -> Run | None:
+        """Return the run that continues `events`. `completion` lacks its text for now."""
         self.close_run()
         if self.tokens is None:
-            self._run = start_run(self.completion, self._clock, event)
+            self._run = start_run(self.completion, self._clock, events)
             self._update_previews()
         return self._run
 

@@ -24,10 +24,11 @@ from plas.protocol.engines import REASONING_CHANNEL, TEXT_CHANNEL, Preview
 
 MAX_EVENT_BYTES = 2048
 _TEXT = rb'([^"]{1,128}+(?<!\\)(?=")|(?:[^"\\]|\\.){1,128}+(?="))'
-"""The first alternative is faster. The bounds keep a search of any input linear."""
+"""The first alternative is faster."""
 _COUNT_NAMES = (b'"completion_tokens":', b'"completion_tokens": ')
 
 _search_text = re.compile(rb'"(?:content|reasoning(?:_content)?|arguments)": ?"%b' % _TEXT).search
+_match_last_count = re.compile(rb'.*"completion_tokens": ?(\d+)', re.DOTALL).match
 _search_time = re.compile(rb'"created": ?([1-9]\d*),').search
 _search_counts = re.compile(rb'"(?:total|completion)_tokens": ?\d').search
 _split_counts = re.compile(rb'(?<=_tokens":)\d+|(?<=_tokens": )\d+').split
@@ -53,8 +54,9 @@ class Run(msgspec.Struct, gc=False):
     start: bytes
     middle: bytes
     """Each event has `prefix`, a creation time, `start`, a text, `middle`, and the counts."""
-    split_events: Callable[[bytes], list[bytes]]
-    """Returns for each event the unmatched bytes before it, its text and any count of tokens."""
+    find_texts: Callable[[bytes], list[bytes]]
+    """Returns the text of each event, and then an empty one if any other bytes remain."""
+    has_counts: bool
     completion: Completion
     clock: TokenClock
     offset: int
@@ -67,25 +69,25 @@ class Run(msgspec.Struct, gc=False):
     """What `flush` has not added, as in a JSON string."""
 
     def add_events(self, data: bytes, previews: list[Preview]) -> bool:
-        """Return false, and change nothing, unless `data` is HTTP chunks of one event each."""
-        parts = self.split_events(data)
-        event_count = len(parts) // 3
+        """Return false, and change nothing, unless `data` is HTTP chunks of whole events."""
+        texts = self.find_texts(data)
+        event_count = len(texts)
         if (
-            any(parts[::3])
+            not texts[-1]
             or count_occurrences(data, self.start) != event_count
             or count_occurrences(data, self.middle) != event_count
             or (self.prefix and count_occurrences(data, self.prefix) != event_count)
         ):
             return False
-        escaped_text = b"".join(parts[1::3])
+        escaped_text = b"".join(texts)
         try:
             text = _decode_text(b'"%b"' % escaped_text)
         except (msgspec.DecodeError, UnicodeError):
             return False
         completion = self.completion
-        if not parts[-2]:
+        if not (self.has_counts and (count := _match_last_count(data))):
             token_count = completion.token_count + event_count
-        elif (token_count := int(parts[-2])) > completion.token_count:
+        elif (token_count := int(count[1])) > completion.token_count:
             completion.final_token_count = token_count
         else:
             return False
@@ -102,8 +104,9 @@ class Run(msgspec.Struct, gc=False):
         self.escaped_text.clear()
 
 
-def start_run(completion: Completion, clock: TokenClock, event: bytes) -> Run | None:
-    """Return the run of `event`, the latest of `completion`, if that has only extended a text."""
+def start_run(completion: Completion, clock: TokenClock, events: bytes) -> Run | None:
+    """Return the run of the last of `events`, if that has only extended a text of `completion`."""
+    event = events[events.rfind(b"\n\ndata:") + 2 :] if b"\n\ndata:" in events else events
     is_whole = event.startswith(b"data:") and event.endswith((b"\n\n", b"\r\n\r\n"))
     if not is_whole or len(event) > MAX_EVENT_BYTES or not (text := _search_text(event)):
         return None
@@ -126,9 +129,9 @@ def start_run(completion: Completion, clock: TokenClock, event: bytes) -> Run | 
     prefix = b""
     if completion.has_time_per_chunk and (time := _search_time(start)):
         prefix, start = start[: time.start(1)], start[time.end(1) :]
-    split_events = _compile_splitter(len(prefix), len(start), len(middle), literals)
+    find_texts = _compile_finder(len(prefix), len(start), len(middle), literals)
     offset = len(getattr(*target[1:]))
-    return Run(prefix, start, middle, split_events, completion, clock, offset, *target)
+    return Run(prefix, start, middle, find_texts, bool(counts), completion, clock, offset, *target)
 
 
 def _find_target(completion: Completion, delta: Delta) -> tuple[int, object, str] | None:
@@ -147,19 +150,18 @@ def _find_target(completion: Completion, delta: Delta) -> tuple[int, object, str
 
 
 @lru_cache(maxsize=1024)
-def _compile_splitter(
+def _compile_finder(
     prefix_bytes: int, start_bytes: int, middle_bytes: int, literals: tuple[bytes, ...]
 ) -> Callable[[bytes], list[bytes]]:
     """`literals` surround the counts, and the first ends the middle.
 
     The pattern skips the start and the middle, which a comparison with SIMD checks much faster.
-    It bounds the digits of a chunk's size, or a long hexadecimal text would take quadratic time.
     """
-    pattern = rb"[0-9a-f]{1,5}+\r\n"
+    pattern = rb"(?:[0-9a-f]{1,5}+\r\n|(?<=\n\n))"  # A proxy can join events in one chunk.
     if prefix_bytes:
         pattern += rb".{%d}+[1-9][0-9]{0,18}+" % prefix_bytes
     pattern += rb".{%d}+%b.{%d}+" % (start_bytes, _TEXT, middle_bytes)
     for name, literal in itertools.pairwise(literals):
-        pattern += rb"([0-9]{1,7}+)" if name.endswith(_COUNT_NAMES) else rb"[0-9]++"
+        pattern += rb"[0-9]{1,7}+" if name.endswith(_COUNT_NAMES) else rb"[0-9]++"
         pattern += re.escape(literal)
-    return re.compile(pattern + (rb"\r\n" if literals else rb"()\r\n"), re.DOTALL).split
+    return re.compile(pattern + rb"(?:\r\n|(?=data:))|.+", re.DOTALL).findall

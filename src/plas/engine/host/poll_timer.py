@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from collections.abc import Callable
 
 POLL_INTERVAL_S = 0.11
@@ -14,49 +15,67 @@ Poll = Callable[[], bool]
 """Returns whether it is needed again."""
 
 
+def select_slice(engine_index: int, shard: int, shard_count: int) -> int:
+    """Give each shard of a cell adjacent slices, so that its previews travel in few frames."""
+    position = SLICE_COUNT * shard + engine_index // shard_count % SLICE_COUNT
+    return position // shard_count
+
+
 class PollTimer:
-    """Calls `on_tick` after each slice. A tick whose slice is empty does not wake the process."""
+    """Calls `on_tick` after each slice. A tick whose slice is empty does not wake the process.
+
+    Ticks follow Unix time. A shard therefore gets the previews of all its hosts together, and can
+    relay them in one frame per gateway.
+    """
 
     def __init__(self, on_tick: Callable[[], None]) -> None:
         self._on_tick = on_tick
         self._slices: list[dict[Poll, None]] = [{} for _ in range(SLICE_COUNT)]
         self._timer: asyncio.TimerHandle | None = None
+        self._origin = (time.monotonic() - time.time()) % POLL_INTERVAL_S
         self._tick = 0
-        """The one for which `_timer` is set. Tick n is due at the loop's time n * `TICK_S`."""
+        """The one for which `_timer` is set. Tick n is due n * `TICK_S` after `_origin`."""
 
-    def add_poll(self, engine_index: int, poll: Poll) -> None:
-        polls = self._slices[engine_index % SLICE_COUNT]
+    def add_poll(self, slice_index: int, poll: Poll) -> None:
+        """This moves a `poll` that another slice has."""
+        if poll in (polls := self._slices[slice_index]):
+            return
+        for other_polls in self._slices:
+            other_polls.pop(poll, None)
         was_empty, polls[poll] = not polls, None
         if was_empty:
-            next_tick = math.floor(asyncio.get_running_loop().time() / TICK_S) + 1
+            next_tick = self._get_current_tick() + 1
             self._set_timer(min(next_tick, self._tick) if self._timer else next_tick)
 
     def is_imminent(self) -> bool:
         """Return whether `on_tick` follows within `TICK_S`."""
-        return self._timer is not None and (
-            (self._tick - 1) * TICK_S <= asyncio.get_running_loop().time()
-        )
+        return self._timer is not None and self._tick - 1 <= self._get_current_tick()
 
     def cancel(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
             self._timer = None
 
+    def _get_current_tick(self) -> int:
+        return math.floor((asyncio.get_running_loop().time() - self._origin) / TICK_S)
+
     def _set_timer(self, first_tick: int) -> None:
         self.cancel()
         for tick in range(first_tick, first_tick + SLICE_COUNT):
             if self._slices[tick % SLICE_COUNT]:
-                self._tick = tick
-                self._timer = asyncio.get_running_loop().call_at(tick * TICK_S, self._run_ticks)
+                self._tick, due_at = tick, self._origin + tick * TICK_S
+                self._timer = asyncio.get_running_loop().call_at(due_at, self._run_tick)
                 return
 
-    def _run_ticks(self) -> None:
-        """After a delay, each slice that is due is read once."""
-        last_tick = max(self._tick, math.floor(asyncio.get_running_loop().time() / TICK_S))
-        for tick in range(self._tick, min(last_tick + 1, self._tick + SLICE_COUNT)):
-            polls = self._slices[tick % SLICE_COUNT]
-            for poll in list(polls):
-                if not poll():
-                    del polls[poll]
-        self._set_timer(last_tick + 1)
+    def _run_tick(self) -> None:
+        """Even after a delay, other events precede the next slice, so an overload starves no call.
+
+        The period then grows, and whole periods are skipped.
+        """
+        polls = self._slices[self._tick % SLICE_COUNT]
+        for poll in list(polls):
+            if not poll():
+                polls.pop(poll, None)
+        missed_count = max(self._get_current_tick() - self._tick, 0) // SLICE_COUNT * SLICE_COUNT
+        self._set_timer(self._tick + missed_count + 1)
         self._on_tick()

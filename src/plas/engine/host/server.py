@@ -13,7 +13,7 @@ from plas.engine.host.attachments import Attachments
 from plas.engine.host.cell_links import CellLinks
 from plas.engine.host.group import EngineGroup
 from plas.engine.host.ledger import LEDGER_INTERVAL_S, Ledger
-from plas.engine.host.poll_timer import PollTimer
+from plas.engine.host.poll_timer import Poll, PollTimer, select_slice
 from plas.engine.host.prompt_cache import PromptCache
 from plas.engine.interface import Engine, ShareableEngine, SuspectableEngine
 from plas.protocol.calls import AnyReply, GetPrompt, Prompt
@@ -66,7 +66,7 @@ class EngineHost:
         self.prompts = PromptCache(config.limits.prompt_cache_bytes)
         self.clock = ModelClock(config.time_scale)
         self._alarm = Alarm(self.clock, self._advance_groups, FLUSH_INTERVAL_S)
-        self.polls = PollTimer(lambda: self._advance_groups(self.clock.get_time()))
+        self._polls = PollTimer(lambda: self._advance_groups(self.clock.get_time()))
         self._links = CellLinks(config, cell, self._handle_message, self._handle_owner_change)
         self._attachments = Attachments(name, cell, self._create_group)
         self._groups: dict[ShardAddress, EngineGroup] = {}
@@ -94,7 +94,7 @@ class EngineHost:
                 task.cancel()
             await asyncio.wait(tasks)
             self._alarm.cancel()
-            self.polls.cancel()
+            self._polls.cancel()
             self._write_ledger(self.clock.get_time())
             self._groups.clear()
             if self._ledger is not None:
@@ -192,6 +192,14 @@ class EngineHost:
         """Call `update(now)`, which changes `engine`, and send the reports that result."""
         self._attachments.engines[engine.spec.engine].apply_update(update, self.clock.get_time())
         self._schedule_flush()
+
+    def add_poll(self, engine: Engine, poll: Poll) -> None:
+        """Call `poll` together with those of the other servers of the same primary shard."""
+        index, shard, shard_count = engine.spec.engine, 0, 1
+        for group in self._attachments.engines[index].assigned_groups[:1]:
+            shard = group.shard
+            shard_count = max(self._links.slot_maps.current.get_shard_count(group.cell), shard + 1)
+        self._polls.add_poll(select_slice(index, shard, shard_count), poll)
 
     def report_count(self, report: PromptCounted) -> None:
         """Answer the shard that has asked, even if the engine has left it since."""
@@ -310,7 +318,7 @@ class EngineHost:
         self._links.own_directory.set_host_summary(summary)
 
     def _schedule_flush(self) -> None:
-        if not self.polls.is_imminent():  # That frame takes the reports.
+        if not self._polls.is_imminent():  # That frame takes the reports.
             self._alarm.bring_forward(self.clock.get_time())
 
     def _advance_groups(self, now: float) -> None:

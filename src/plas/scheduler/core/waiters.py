@@ -3,7 +3,6 @@
 Each operation takes time in proportion to the waiters that it answers or removes.
 """
 
-from collections import defaultdict
 from collections.abc import Callable, Container, Iterable
 from functools import partial
 
@@ -16,7 +15,6 @@ from plas.protocol.calls import (
     Error,
     Results,
     TextDelta,
-    TextDeltas,
     Wait,
 )
 from plas.protocol.engines import TEXT_CHANNEL, OutputDelta, Preview
@@ -110,9 +108,8 @@ class Waiters:
     def relay_previews(
         self, attempts: dict[int, Attempt], previews: list[Preview], now: float
     ) -> None:
-        """Send one message to each gateway. This loop runs ten times a second for every stream."""
-        items_by_peer = defaultdict(list)
-        completed_number = self._commits.completed_number
+        """This loop runs nine times a second for every stream."""
+        items_by_peer, completed_number = self._commits.previews, self._commits.completed_number
         for attempt_id, channel, offset, text, output_tokens in previews:
             if (attempt := attempts.get(attempt_id)) is None or (call := attempt.call) is None:
                 continue
@@ -122,8 +119,6 @@ class Waiters:
                     items_by_peer[waiter.peer].append((waiter.request_id, channel, offset, text))
                 else:
                     self._send_delta(waiter, OutputDelta(channel, offset, text))
-        for peer, items in items_by_peer.items():
-            self._commits.add_previews(peer, TextDeltas(0, items))
 
     def fail_streams(self, streams: list[Waiter], now: float) -> None:
         """End `streams`, whose previews the result of their call would contradict."""

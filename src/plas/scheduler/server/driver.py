@@ -68,14 +68,19 @@ MAX_BACKLOG_BYTES = 128 << 20
 REQUEST_OVERHEAD_BYTES = 1024
 EXPIRY_INTERVAL_TICKS = 8
 STORE_STATUS_INTERVAL_S = 1.0
+MIN_PREVIEWS_PER_GATEWAY = 8
+"""A frame costs as much as this many previews. Fewer wait for others until the next commit."""
 FOLLOW_UP_TYPES = (Unsubscribe, SupplyPrompt)
 """These requests have no reply, and their ID is that of a waiting request."""
 
 logger = logging.getLogger(__name__)
 
 
-def _has_previews(message: ToScheduler) -> bool:
-    return type(message) is ReportFrame and Previews in map(type, message.reports)
+def _count_previews(messages: list[ToScheduler]) -> int:
+    frames = (message for message in messages if type(message) is ReportFrame)
+    return sum(
+        len(item.items) for frame in frames for item in frame.reports if type(item) is Previews
+    )
 
 
 class SchedulerServer:
@@ -119,6 +124,7 @@ class SchedulerServer:
         self._inbox: list[tuple[rpc.Connection, list[ToScheduler]]] = []
         self._failure: Exception | None = None
         self._message_count = 0
+        self._min_preview_count = MIN_PREVIEWS_PER_GATEWAY
         self._commit_interval_s = 0.0
         self._wall_clock = WallClock()
 
@@ -237,7 +243,7 @@ class SchedulerServer:
         self._message_count += len(messages)
         self._inbox.append((connection, messages))
         self._has_events.set()
-        if any(map(_has_previews, messages)):  # They need no commit.
+        if _count_previews(messages) >= self._min_preview_count:  # They need no commit.
             self._handle_inbox(connection)
 
     def _handle_inbox(self, only_connection: rpc.Connection | None = None) -> None:
@@ -310,6 +316,8 @@ class SchedulerServer:
             with self._stop_on_error():
                 self._tick_shards(expires_programs=tick % EXPIRY_INTERVAL_TICKS == 0)
             self._peers.update_silent_peers(HEARTBEAT_INTERVAL_S)
+            gateway_count = max(self.count_responsive_peers("gateway"), 1)
+            self._min_preview_count = MIN_PREVIEWS_PER_GATEWAY * gateway_count
             pools = (pool for shard in self.shards.values() for pool in shard.pools)
             has_servers = any(pool.engines.has_servers() for pool in pools)
             self._commit_interval_s = choose_commit_interval_s(

@@ -1,6 +1,6 @@
 """Group commit for one shard: what must be stored, and what may be sent once it is."""
 
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -125,6 +125,9 @@ class CommitQueue:
         self.trace_sink: list[TraceRecord] | None = None
         """Receives the `trace_records` of each commit. Without it, none are built."""
         self._messages: Messages = []
+        self.previews: defaultdict[int, list[tuple[int, int, int, str]]] = defaultdict(list)
+        """By peer, the `TextDeltas.items` that follow `_messages`. Their waiters have no reply that
+        waits for a commit. The previews of many frames thus share one message."""
         self.in_flight: deque[Transaction] = deque()
         """The transactions whose batches the store is committing, oldest first."""
         self.reads = ReadQueue()
@@ -233,14 +236,12 @@ class CommitQueue:
     def add_preview(self, waiter: Waiter, delta: TextDelta) -> None:
         """A preview waits only to stay behind an earlier reply to `waiter`."""
         if waiter.commit_number <= self.completed_number:
+            if items := self.previews.pop(waiter.peer, None):
+                self._messages.append((waiter.peer, TextDeltas(0, items)))
             self._messages.append((waiter.peer, delta))
         else:
             waiter.commit_number = self.transaction.number
             self.transaction.replies.append((waiter.peer, delta))
-
-    def add_previews(self, peer: int, deltas: TextDeltas) -> None:
-        """None of their waiters may have a reply that waits for a commit."""
-        self._messages.append((peer, deltas))
 
     def add_frame(self, peer: int, frame: CommandFrame, commit_number: int = 0) -> None:
         """Send `frame`. If it has commands, `commit_number` is that of their transaction."""
@@ -250,13 +251,22 @@ class CommitQueue:
     def release_replies(self, transaction: Transaction) -> None:
         """Call this once `transaction` is committed."""
         self.completed_number = transaction.number
+        self._close_previews()
         self._messages += transaction.replies
         if self.trace_sink is not None:
             self.trace_sink += transaction.trace_records
 
     def take_messages(self) -> Messages:
+        self._close_previews()
         messages, self._messages = self._messages, []
         return messages
+
+    def _close_previews(self) -> None:
+        if self.previews:
+            self._messages += [
+                (peer, TextDeltas(0, items)) for peer, items in self.previews.items()
+            ]
+            self.previews.clear()
 
     def defer_reply(self, peer: int, reply: AnyReply, size_bytes: int) -> None:
         """Send `reply` with the next commit that has capacity for it."""
