@@ -38,6 +38,7 @@ Completed calls are those during the outage. No run had a wrong answer or a spli
 | Seed | Cause | Change |
 |---|---|---|
 | 120, 130 | A gateway that had restarted, or had been cut off with the cell, had missed the announcement | After a miss, a request waits 3 to 6 s for a lost fallback shard |
+| By review | After that wait, the retry of a diverted call could still run again | A marked retry waits without a limit, unless the gateway has heard the fallback over 12 s after its own shard's return |
 | 190 | A probe without an alias made a resize mark its program ID as absent, and the next probe's alias was not looked up | The two probes have different program IDs |
 | 121, 175 | A takeover between an export and its import lost the aliases of programs that were never diverted | The source logs them with the retry keys of its exported programs |
 
@@ -49,4 +50,4 @@ Completed calls are those during the outage. No run had a wrong answer or a spli
 | The returning cell reads a list of diverted programs | It would wait for other cells, and does not know of a partition |
 | The outage in the slot map | The deciding cell can be the one that is out |
 | Divert no sessions | Claude Code, Codex and OpenCode all send one |
-| Wait without a limit for a fallback cell that a gateway has never heard | One cell's outage would stall new programs of the others |
+| Wait without a limit for a fallback cell that a gateway has never heard | One cell's outage would stall new programs of the others. Only retries do, because only they can run a call twice |

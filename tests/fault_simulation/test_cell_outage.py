@@ -292,6 +292,33 @@ def test_gateway_that_was_cut_off_with_the_cell_finds_a_diverted_program(fleet, 
     assert len(set(conversation.program_ids)) == 1
 
 
+@pytest.mark.parametrize("kind", ["reply", "session"])
+def test_retry_waits_for_a_cell_whose_announcement_its_gateway_has_missed(fleet, kind):
+    fleet.stop(1)
+    fleet.simulation.run_for(8)
+    request = create_conversation(kind).build_request(tokens=2000)
+    first = start_request(fleet, request)
+    fleet.simulation.run_for(1)
+    first.get_loop().kill()
+    fleet.simulation.run_for(1)
+    fleet.stop(0, ["store", "scheduler", "gateway"])
+    end_outage(fleet)
+    fleet.gateway_cell = 1
+    request.headers |= RETRY_HEADERS
+    retry = start_request(fleet, request)
+    fleet.simulation.run_for(10)
+    fleet.start(0)
+    fleet.simulation.run_until(retry.done, 30, "no reply")
+    assert set(list_ledger_calls(fleet)) == {"warm-up", retry.result().headers["x-call-id"]}
+
+
+def test_retry_is_admitted_while_a_fallback_without_diverted_programs_is_out(fleet):
+    fleet.simulation.run_for(15)
+    start_outage(fleet)
+    response = send_request(fleet, create_conversation("reply", 0).build_request(RETRY_HEADERS))
+    assert get_cell(response.headers["x-program-id"]) == 0
+
+
 def test_new_program_with_a_history_is_admitted_while_its_fallback_is_out(fleet):
     start_outage(fleet)
     conversation = create_conversation("reply", 0)

@@ -37,6 +37,11 @@ def _has_arrived_in_outage(home: Location, arrived_at: float | None) -> bool:
     return arrived_at > lost_at and home.is_lost_for(OUTAGE_TIMEOUT_S)
 
 
+def _was_heard_after_return(fallback: Location, home: Location) -> bool:
+    """Return whether the lost `fallback` has announced all that it took from `home`."""
+    return (fallback.owner.lost_at or 0.0) > home.owner.returned_at + 2 * OUTAGE_TIMEOUT_S
+
+
 class Diversion:
     def __init__(
         self, sender: CompletionSender, submit: Submit, has_history: bool, probe: Probe
@@ -73,7 +78,7 @@ class Diversion:
             missed_id = yield from self._probe(self._restore(), False)
             # A session whose first program has ended in its own shard has not begun elsewhere.
             if missed_id == submit.program_id and not self._is_new:
-                available = yield from self._wait_for_fallbacks(fallbacks)
+                available = yield from self._wait_for_fallbacks(home, fallbacks)
             yield from self._probe_fallbacks(available, submit.alias)
         return self._restore()
 
@@ -81,7 +86,9 @@ class Diversion:
         if condition():
             yield partial(self._sender.start_task, partial(wait_while, condition))
 
-    def _wait_for_fallbacks(self, fallbacks: list[Location]) -> Steps[list[Location]]:
+    def _wait_for_fallbacks(
+        self, home: Location, fallbacks: list[Location]
+    ) -> Steps[list[Location]]:
         """Return those to probe. This gateway can have missed an announcement of a lost one."""
         deadline = time.monotonic() + RECONNECT_TIMEOUT_S
 
@@ -92,7 +99,14 @@ class Diversion:
 
         yield from self._wait_while(lambda: any(map(can_return, fallbacks)))
         cells = self._sender.gateway.owners.cells.list_cells_with_diversions()
-        return [item for item in fallbacks if item.is_available() or item.cell in cells]
+        is_retry = self._submit.is_retry  # Its call would run twice.
+        return [
+            item
+            for item in fallbacks
+            if item.is_available()
+            or item.cell in cells
+            or (is_retry and not _was_heard_after_return(item, home))
+        ]
 
     def _must_wait(self, home: Location, fallbacks: list[Location]) -> bool:
         """A request that has been sent to its shard can no longer be diverted."""
