@@ -3,11 +3,13 @@
 import os
 import shutil
 import signal
+import socket
 import ssl
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
 
 import httpx
@@ -68,6 +70,7 @@ def site(request, start_cluster, start_process, allocate_port, tmp_path):
         )
         addresses = [item["address"] for item in cluster.read_processes("gateway")]
         replacements = {"/etc/plas": tmp_path, "check 30s": f"check {LIVENESS_TIMEOUT_S}s"}
+        replacements["retries 15"] = f"retries {LIVENESS_TIMEOUT_S // 2}"
         text = build_configuration(addresses, port, replacements)
         (path := tmp_path / "haproxy.cfg").write_text(enable_tls(text) if has_tls else text)
         proxy = start_process(HAPROXY, "-db", "-f", path)
@@ -137,6 +140,43 @@ def test_streams_survive_a_shorter_pause(site):
         signal_process(site.cluster, "gateway", signal.SIGCONT)
     site.can_finish.set()
     assert_all_complete(futures)
+
+
+def test_stream_survives_lost_connection_attempts_for_20_s(start_process, allocate_port, tmp_path):
+    """Like a partition, a full backlog drops SYNs, whose next repeat comes after the timeout."""
+    can_finish, port = threading.Event(), allocate_port()
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.send_header("Content-Length", "2")
+            self.end_headers()
+            if self.path == "/stream":
+                can_finish.wait()
+            self.wfile.write(b"ok")
+
+    with ExitStack() as stack:
+        server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        stack.callback(can_finish.set)
+        threading.Thread(target=server.serve_forever, args=[0.001], daemon=True).start()
+        addresses = [f"127.0.0.1:{server.server_port}"]
+        text = build_configuration(addresses, port, {" ssl crt /etc/plas/site.pem": ""})
+        (path := tmp_path / "haproxy.cfg").write_text(text)
+        start_process(HAPROXY, "-db", "-f", path)
+        wait_until(lambda: is_listening(port))
+        url = f"http://127.0.0.1:{port}/stream"
+        response = stack.enter_context(httpx.stream("GET", url, trust_env=False))
+        server.shutdown()
+        for _ in range(2 * server.request_queue_size):
+            connection = stack.enter_context(socket.socket())
+            connection.setblocking(False)
+            connection.connect_ex(server.server_address)
+        time.sleep(21)
+        threading.Thread(target=server.serve_forever, args=[0.001], daemon=True).start()
+        stack.callback(server.shutdown)
+        time.sleep(12)
+        can_finish.set()
+        assert response.read() == b"ok"
 
 
 def test_stopping_gateway_finishes_streams_beyond_the_liveness_timeout(site):
