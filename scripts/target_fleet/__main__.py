@@ -20,7 +20,7 @@ from plas.deploy.data_directory import CONFIG_FILE, write_json
 from plas.launcher.cluster import encode_config
 from scripts.scale_out.fleet import derive_key
 from scripts.target_fleet import check, load, machine, summary
-from scripts.target_fleet.layout import FILE_PORT, Layout, load_layout
+from scripts.target_fleet.layout import FILE_PORT, MODEL_SHARES, Layout, load_layout
 from scripts.target_fleet.workload import Run
 
 STATUS_TIMEOUT_S = 30.0
@@ -38,11 +38,11 @@ def build_parser() -> argparse.ArgumentParser:
         add(f"--{role}", nargs="+", required=True, metavar="HOST")
     add("--server-count", type=int, default=4000)
     add("--cell-count", type=int, default=3)
-    add("--shards-per-cell", type=int, default=18)
-    add("--schedulers-per-cell", type=int, default=9)
+    add("--shards-per-cell", type=int, default=12)
+    add("--schedulers-per-cell", type=int, default=12)
     add("--gateway-count", type=int, default=36)
-    add("--engine-host-count", type=int, default=54)
-    add("--workers-per-client", type=int, default=6)
+    add("--engine-host-count", type=int, default=72)
+    add("--workers-per-client", type=int, default=4)
     add("--server-speed", type=float, default=1.0, help="a load is relative to it")
 
     steps.add_parser("share", help="serve this machine's results, read-only (all machines)")
@@ -56,7 +56,7 @@ def build_parser() -> argparse.ArgumentParser:
     add("--load", type=float, default=0.5)
     add("--seed", type=int, default=1)
     add("--phase-s", type=float, default=1320.0, help="the swing's ramp starts at 1,440 s")
-    add("--duration-s", type=float, default=960.0)
+    add("--duration-s", type=float, default=1080.0)
     add("--warmup-s", type=float, default=120.0)
     add("--loss-s", type=float, help="when you will cut off the first zone")
 
@@ -68,8 +68,7 @@ def build_parser() -> argparse.ArgumentParser:
     add("--window-s", type=float, nargs=2, required=True, metavar=("START", "END"))
     steps.add_parser("summarize-checks", help="combine the verdicts (any machine)")
     add = steps.add_parser("simulate", help="print the simulated slowdowns").add_argument
-    add("--shares", type=int, required=True, help="simulate the loads of this many workers")
-    add("--processes", type=int)
+    add("--shards", type=int, nargs="+", required=True, metavar="INDEX")
     return parser
 
 
@@ -116,11 +115,12 @@ def run_load_step(arguments: argparse.Namespace, layout: Layout, run: Run, direc
             files = summary.fetch_worker_files(layout, f"check-{run.name}-{{}}.json")
             print(json.dumps(summary.summarize_checks([*map(json.loads, files)])))
         case "simulate":
-            with ProcessPoolExecutor(arguments.processes) as executor:
-                simulate_share = partial(load.simulate_share, layout, run)
-                shares = list(executor.map(simulate_share, range(arguments.shares)))
-            for programs in (*shares, [program for share in shares for program in share]):
-                print(json.dumps(summary.summarize_slowdowns(programs)))
+            jobs = [(shard, model) for model in MODEL_SHARES for shard in arguments.shards]
+            with ProcessPoolExecutor() as executor:
+                simulate_pool = partial(load.simulate_pool, layout, run)
+                pools = list(executor.map(simulate_pool, *zip(*jobs, strict=True)))
+            write_json(directory / f"simulation-{run.name}.json", pools)
+            print(json.dumps(summary.summarize_simulation(layout, pools)))
     return 0
 
 

@@ -58,6 +58,9 @@ class CallRecord(NamedTuple):
     cached_tokens: float
     output_tokens: float
     event_count: float
+    host_port: float
+    """Identifies the engine host."""
+    program_index: float
 
 
 class _ToolCall(msgspec.Struct, gc=False):
@@ -79,10 +82,14 @@ class _Usage(msgspec.Struct, gc=False):
     prompt_tokens_details: dict[str, int]
 
 
+class _Timing(Timing):
+    engine: str = ""
+
+
 class _Event(msgspec.Struct, gc=False):
     choices: tuple[_Choice, ...] = ()
     usage: _Usage | None = None
-    timing: Timing | None = None
+    timing: _Timing | None = None
     error: dict[str, object] | None = None
 
 
@@ -181,6 +188,7 @@ class AgentPool:
         self.records = array("f")
         self.unfinished_calls: list[tuple[float, float]] = []
         """The start and the longest stall of each call that was open at the run's end."""
+        self.program_indexes: dict[str, int] = {}
         self.error_counts = Counter[str]()
         self._restored_sessions: set[str] = set()
 
@@ -203,6 +211,7 @@ class Agent:
     def __init__(self, pool: AgentPool, program: WorkloadProgram) -> None:
         self.program, self.program_id = program, program.program_id
         self._pool = pool
+        self._index = pool.program_indexes[self.program_id] = len(pool.program_indexes)
         self._session = program.session or program.program_id
         # The part of the prefix that conversations share is their tool definitions.
         self._tool_part = next((part for part in program.prefix if "/" not in part.id), NO_TOOLS)
@@ -261,6 +270,8 @@ class Agent:
                 details["cached_tokens"],
                 token_count,
                 len(events),
+                int(timing.engine.split("/")[1]),
+                self._index,
             )
         )
         prefill_tokens = usage.prompt_tokens - details["cached_tokens"]

@@ -14,12 +14,13 @@ import uvloop
 from plas.bench.history import Bounds, HistoryWriter
 from plas.bench.live.replay_worker import ReplayJob, ReplayWorker
 from plas.bench.live.target import Driver, Target
-from plas.bench.metadata import ScoringWindow, WorkloadMetadata, divide_engines
+from plas.bench.metadata import ScoringWindow, WorkloadMetadata
 from plas.bench.outcomes import ProgramOutcome
 from plas.bench.prompt_text import build_corpus
 from plas.bench.report import SHORT_PROGRAM_MAX_CALLS
 from plas.bench.simulator.fleet import simulate_fleet
 from plas.bench.simulator.settings import EngineFailure, build_default_settings
+from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S
 from plas.bench.workload import write_workload
 from plas.protocol.settings import PolicySettings
 from plas.runtime.garbage_collection import configure_garbage_collector, retain_free_heap
@@ -37,12 +38,16 @@ from scripts.target_fleet.workload import (
 
 LAG_INTERVAL_S = 0.1
 
+ShortProgram = tuple[float, float, float]
+"""The arrival, `alone_s` and completion time of a scored short program."""
+
 
 class WorkerResult(msgspec.Struct):
     calls: bytes
     """Each `CallRecord`, as 32-bit floats."""
     unfinished_calls: list[tuple[float, float]]
-    short_programs: list[tuple[float, float, float]]
+    short_programs: dict[int, ShortProgram]
+    """By `CallRecord.program_index`."""
     error_counts: dict[str, int]
     program_errors: list[str]
     rejected_program_count: int
@@ -52,18 +57,17 @@ class WorkerResult(msgspec.Struct):
     ended_s: float
 
 
-def list_short_programs(
+def select_short_programs(
     outcomes: Iterable[ProgramOutcome], run: Run, origin_s: float
-) -> list[tuple[float, float, float]]:
-    """Return the arrival, `alone_s` and completion time of each scored short program."""
-    return [
-        (arrival_s, item.alone_s, (item.finish_s or np.inf) - item.arrival_s)
+) -> dict[str, ShortProgram]:
+    return {
+        item.program_id: (arrival_s, item.alone_s, (item.finish_s or np.inf) - item.arrival_s)
         for item in outcomes
         if item.call_count <= SHORT_PROGRAM_MAX_CALLS
         and not item.program_id.endswith(RESUMED_SUFFIX)
         and (arrival_s := item.arrival_s - origin_s) >= run.warmup_s
         and arrival_s + MIN_OBSERVABLE_SLOWDOWN * item.alone_s <= run.duration_s
-    ]
+    }
 
 
 async def replay_share(layout: Layout, run: Run, index: int, directory: Path) -> WorkerResult:
@@ -98,7 +102,10 @@ async def replay_share(layout: Layout, run: Run, index: int, directory: Path) ->
     return WorkerResult(
         pool.records.tobytes(),
         pool.unfinished_calls,
-        list_short_programs(outcomes, run, 0.0),
+        {
+            pool.program_indexes[key]: item
+            for key, item in select_short_programs(outcomes, run, 0.0).items()
+        },
         pool.error_counts,
         errors,
         sum(outcome.refusal_count > 0 for outcome in outcomes),
@@ -114,14 +121,19 @@ def run_worker(layout: Layout, run: Run, index: int, directory: Path) -> None:
     path.write_bytes(msgspec.msgpack.encode(result))
 
 
-def simulate_share(layout: Layout, run: Run, index: int) -> list[tuple[float, float, float]]:
-    """Simulate the share from its first period on, as one shard with its share of the servers."""
-    origin_s = run.get_origin_s()
-    engine_count = round(layout.server_count / layout.count_workers())
+def simulate_pool(
+    layout: Layout, run: Run, shard: int, model: str
+) -> tuple[list[ShortProgram], list[float]]:
+    """Simulate one model in one shard from the first period on, with a shard's share of workers.
+
+    Return its short programs, and its calls per second in each `SAMPLE_INTERVAL_S` of the run.
+    """
+    origin_s, shard_count = run.get_origin_s(), layout.cell_count * layout.shards_per_cell
+    engine_count = round(layout.count_model_servers()[model] / shard_count)
     metadata = WorkloadMetadata(
         engine_speeds=(layout.server_speed,),
         scoring=ScoringWindow(origin_s, None, origin_s + run.duration_s),
-        model_engine_counts=divide_engines(engine_count, layout.count_model_servers()),
+        model_engine_counts={model: engine_count},
     )
     failures = [] if run.loss_s is None else [(origin_s + run.loss_s, 1e9, 1 / ZONE_COUNT)]
     settings = msgspec.structs.replace(
@@ -130,7 +142,16 @@ def simulate_share(layout: Layout, run: Run, index: int) -> list[tuple[float, fl
         sends_finish=False,
         engine_failures=tuple(EngineFailure(*failure) for failure in failures),
     )
+    programs = [
+        program
+        for worker in range(shard, layout.count_workers(), shard_count)
+        for program in sample_programs(layout, run, worker)
+        if program.calls[0].model == model
+    ]
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory) / "workload.jsonl"
-        write_workload(path, sample_programs(layout, run, index), metadata)
-        return list_short_programs(simulate_fleet(path, settings).outcomes, run, origin_s)
+        write_workload(path, sorted(programs, key=lambda program: program.arrival_s), metadata)
+        result = simulate_fleet(path, settings)
+    samples = result.timeline[round(origin_s / SAMPLE_INTERVAL_S) :]
+    rates = [sample.completed_call_count / SAMPLE_INTERVAL_S for sample in samples]
+    return [*select_short_programs(result.outcomes, run, origin_s).values()], rates

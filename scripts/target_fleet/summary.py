@@ -11,14 +11,15 @@ from numpy.typing import ArrayLike
 
 from scripts.target_fleet.agent import CallRecord
 from scripts.target_fleet.check import fetch_file
-from scripts.target_fleet.layout import Layout
-from scripts.target_fleet.load import WorkerResult
+from scripts.target_fleet.layout import MODEL_SHARES, Layout
+from scripts.target_fleet.load import ShortProgram, WorkerResult
 from scripts.target_fleet.machine import SAMPLES_FILE
 from scripts.target_fleet.workload import Run
 
 PLAS_ROLES = ("gateway", "scheduler", "engine", "store")
 TIMELINE_INTERVAL_S = 30
 STALL_LIMIT_S = 35
+TRAIT_FIELDS = ("is_first", "prompt_tokens", "cached_tokens", "output_tokens")
 
 Sample = dict[str, Any]
 
@@ -29,7 +30,7 @@ def list_quantiles(values: ArrayLike, shares: Sequence[float] = (0.5, 0.9, 1)) -
     return [float(f"{x:.4g}") for x in np.quantile(np.asarray(values), shares, method="higher")]
 
 
-def summarize_slowdowns(programs: Sequence[tuple[float, float, float]]) -> dict[str, object]:
+def summarize_slowdowns(programs: Sequence[ShortProgram]) -> dict[str, object]:
     _, alone_s, completion_s = np.reshape(programs, (-1, 3)).T
     return {
         "programs": len(programs),
@@ -80,41 +81,76 @@ def summarize_resources(samples: dict[str, list[Sample]], start_at: float, end_a
         "plas_cores": round(sum(rates[0] + rates[1] for rates in plas_rates), 1),
         "roles": roles,
         "machines": {
-            host: " ".join(f"{name}={value:.2f}" for name, value in values.items())
+            host: {name: round(value, 2) for name, value in values.items()}
             for host, values in machines.items()
         },
     }
 
 
-def summarize_calls(calls: np.ndarray) -> Sample:
-    """The phases add up to `total`. `slowest_*` are their means over the slowest 1% by that one."""
+def compute_phases(calls: np.ndarray) -> dict[str, np.ndarray]:
+    """The phases of a call add up to its `total_s`. Those of a repeated call are not meaningful."""
     call = CallRecord(*calls.T)
     host_queue_s = call.engine_s - call.server_total_s
     before_s = call.first_token_s - call.server_first_token_s
-    phases = {
+    return {
         "shard_queue": call.shard_queue_s,
         "host_queue": host_queue_s,
         "path_to_first_token": before_s - call.shard_queue_s - host_queue_s,
         "server_first_token": call.server_first_token_s,
         "server_decode": call.server_total_s - call.server_first_token_s,
         "path_after_last_token": call.total_s - call.server_total_s - before_s,
-        "total": call.total_s,
-        "first_token": call.first_token_s,
-        "outside_server": call.total_s - call.server_total_s,
     }
+
+
+def summarize_calls(layout: Layout, calls: np.ndarray) -> Sample:
+    """Each `slowest_*` has the means over the slowest 1% by that duration."""
+    call = CallRecord(*calls.T)
+    path_s = call.total_s - call.server_total_s - call.shard_queue_s
+    totals = {"total": call.total_s, "first_token": call.first_token_s, "path": path_s}
+    phases = compute_phases(calls) | totals
     summary: Sample = {
         "p50_p90_p99_max_s": {k: list_quantiles(v, (0.5, 0.9, 0.99, 1)) for k, v in phases.items()},
         "means": dict(zip(CallRecord._fields, calls.mean(0, float).round(3).tolist(), strict=True)),
         "median_prompt_tokens": list_quantiles(call.prompt_tokens, (0.5,)),
+        "path_p50_p99_s_by_engine_host": {
+            host.get_address(): list_quantiles(path_s[call.host_port == host.port], (0.5, 0.99))
+            for host in layout.list_engine_hosts()
+        },
     }
-    traits = phases | {
-        name: getattr(call, name) for name in CallRecord._fields[4:6] + CallRecord._fields[-4:]
-    }
-    for name in ("total", "first_token", "outside_server"):
-        is_slow = phases[name] >= np.quantile(phases[name], 0.99)
+    traits = phases | {name: getattr(call, name) for name in TRAIT_FIELDS}
+    for name, durations_s in totals.items():
+        is_slow = durations_s >= np.quantile(durations_s, 0.99)
         means = {key: float(f"{values[is_slow].mean():.4g}") for key, values in traits.items()}
         summary[f"slowest_{name}"] = means
     return summary
+
+
+def summarize_slow_programs(results: list[WorkerResult], calls: list[np.ndarray]) -> Sample:
+    """Return the mean phases of the slowest 1% of short programs, as multiples of `alone_s`."""
+    rows = []
+    for result, worker_calls in zip(results, calls, strict=True):
+        indexes = CallRecord(*worker_calls.T).program_index.astype(int)
+        phases, count = compute_phases(worker_calls), max(result.short_programs, default=0) + 1
+        sums_s = np.array([np.bincount(indexes, values, count) for values in phases.values()])
+        rows += [
+            (completion_s / alone_s, alone_s, *sums_s[:, index] / alone_s)
+            for index, (_, alone_s, completion_s) in result.short_programs.items()
+            if completion_s < np.inf
+        ]
+    slowest = sorted(rows)[-len(rows) // 100 :]
+    names = ("slowdown", "alone_s", *phases)
+    return dict(zip(names, np.mean(slowest, 0).round(2).tolist(), strict=True))
+
+
+def summarize_simulation(
+    layout: Layout, pools: list[tuple[list[ShortProgram], list[float]]]
+) -> Sample:
+    scale = layout.cell_count * layout.shards_per_cell * len(MODEL_SHARES) / len(pools)
+    rates = zip(*(rates for _, rates in pools), strict=False)
+    return {
+        "calls_per_s": [round(scale * sum(items)) for items in rates],
+        **summarize_slowdowns([program for programs, _ in pools for program in programs]),
+    }
 
 
 def summarize_checks(reports: list[Sample]) -> Sample:
@@ -153,23 +189,24 @@ def summarize_run(layout: Layout, run: Run, start_s: float, end_s: float) -> Sam
     call = CallRecord(*calls.T)
     ended_s, programs = (
         call.started_s + call.total_s,
-        [p for r in results for p in r.short_programs],
+        [p for r in results for p in r.short_programs.values()],
     )
     unfinished = [stall_s for result in results for _, stall_s in result.unfinished_calls]
     stalls_s = np.concatenate([call.stall_s, unfinished])
-    timeline = []
+    path_s, timeline = call.total_s - call.server_total_s - call.shard_queue_s, []
     for time_s in range(0, int(run.duration_s), TIMELINE_INTERVAL_S):
         until_s = time_s + TIMELINE_INTERVAL_S
         resources = summarize_resources(samples, run.start_at + time_s, run.start_at + until_s)
         is_started = (call.started_s >= time_s) & (call.started_s < until_s)
         rate = np.sum((ended_s >= time_s) & (ended_s < until_s)) / TIMELINE_INTERVAL_S
-        outside_s = list_quantiles((call.total_s - call.server_total_s)[is_started], (0.5, 0.99))
+        paths_s = list_quantiles(path_s[is_started], (0.5, 0.99))
         slowdowns = summarize_slowdowns([p for p in programs if time_s <= p[0] < until_s])
         timeline.append(
-            f"{time_s} s: {rate:.0f} calls/s, {resources['plas_cores']} cores, outside server "
-            f"{outside_s}, stall {list_quantiles(call.stall_s[is_started], (0.99, 1))}, "
+            f"{time_s} s: {rate:.0f} calls/s, {resources['plas_cores']} cores, path "
+            f"{paths_s}, stall {list_quantiles(call.stall_s[is_started], (0.99, 1))}, "
             f"short {slowdowns['p50_p90_p99']}"
         )
+    is_selected = (call.started_s >= start_s) & (call.started_s < end_s) & (call.retry_count == 0)
     last_samples = [items[-1] for items in samples.values()]
     summary = {
         "calls": len(calls),
@@ -181,9 +218,7 @@ def summarize_run(layout: Layout, run: Run, start_s: float, end_s: float) -> Sam
         "request_errors": sum((Counter(result.error_counts) for result in results), Counter()),
         "exited_processes": [name for sample in last_samples for name in sample["exited"]],
         "short_slowdown": summarize_slowdowns(programs),
-        "short_p99_by_worker": [
-            summarize_slowdowns(result.short_programs)["p50_p90_p99"][2:] for result in results
-        ],
+        "slowest_short_programs": summarize_slow_programs(results, calls_by_worker),
         "stall_s_p50_p99_p999_max": list_quantiles(stalls_s, (0.5, 0.99, 0.999, 1)),
         "calls_stalled_over_limit": int(np.sum(stalls_s > STALL_LIMIT_S)),
         "ready_s": list_quantiles([item["ready_s"] for item in last_samples if "ready_s" in item]),
@@ -191,15 +226,16 @@ def summarize_run(layout: Layout, run: Run, start_s: float, end_s: float) -> Sam
         "worker_p99_lag_s": list_quantiles([result.p99_lag_s for result in results]),
         "timeline": timeline,
         **summarize_resources(samples, run.start_at + start_s, run.start_at + end_s),
-        **summarize_calls(calls[(call.started_s >= start_s) & (call.started_s < end_s)]),
+        **summarize_calls(layout, calls[is_selected]),
     }
     if (loss_s := run.loss_s) is not None:
         is_open = (call.started_s < loss_s) & (ended_s > loss_s)
         summary["open_at_loss"] = int(is_open.sum())
         summary["open_at_loss_stall_s"] = list_quantiles(call.stall_s[is_open], (0.5, 0.9, 0.99, 1))
-        summary["stalled_over_limit"] = summarize_calls(
-            calls[call.stall_s >= min(STALL_LIMIT_S, call.stall_s.max())]
-        )
+        # A call that then waits in its shard's queue lacks a server, and not a part of plas.
+        unqueued_s = call.stall_s - call.shard_queue_s - call.server_first_token_s
+        summary["unqueued_stall_s"] = list_quantiles(unqueued_s[ended_s > loss_s], (0.99, 0.999, 1))
+        summary["unqueued_stalls_over_limit"] = int(np.sum(unqueued_s > STALL_LIMIT_S))
         summary["longest_stall_by_worker_s"] = list_quantiles(
             [CallRecord(*item.T).stall_s.max() for item in calls_by_worker]
         )

@@ -184,6 +184,8 @@ class Evidence:
         """The models that results report."""
         self.engine_models: dict[str, Counter[str]] = defaultdict(Counter)
         """By engine of the ledgers, its attempts for each reported or else requested model."""
+        self.max_ceiling_us = 0
+        """Of all attempts on real servers."""
         self.has_ledger = ledger_lines is not None
         self.max_clock_skew_s = max_clock_skew_s
         bounds = None
@@ -287,6 +289,7 @@ class Evidence:
         attempts = call.attempts
         if has_new_ceiling := line.ceiling_us > call.ceilings_us.get(line.attempt, 0):
             call.ceilings_us[line.attempt] = line.ceiling_us
+            self.max_ceiling_us = max(self.max_ceiling_us, line.ceiling_us)
         if line.displaced_us:
             call.displaced_us[line.attempt] = line.displaced_us
         if line.displaced_us or has_new_ceiling:

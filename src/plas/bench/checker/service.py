@@ -131,8 +131,11 @@ def check_service_ceiling(evidence: Evidence, program: ProgramLog) -> Iterator[V
     for call in program.calls.values():
         allowance_us += sum(call.displaced_us.values())
         numbers = find_lost_attempts(evidence, call)
-        if call.ceilings_us and call.results and call.results[0].status != "completed":
-            numbers.add(max(call.ceilings_us))  # A real server's interrupted request.
+        if call.results and call.results[0].status != "completed":
+            if call.ceilings_us:
+                numbers.add(max(call.ceilings_us))  # A real server's interrupted request.
+            elif evidence.find_outages(call.find_earliest_admission(), call.results[0].at):
+                allowance_us += evidence.max_ceiling_us  # A lost host has written no line.
         for number in numbers:
             allowance_us += _compute_unused_grant_us(evidence, call, number)
     work_us = measure_work_us(program)
