@@ -92,3 +92,24 @@ def test_equally_long_programs_all_stay_within_the_scale():
 def test_removed_parameter_names_its_upgrade_step(name):
     with pytest.raises(ConfigError, match=f"'{name}' of policy 'plas' was removed; delete it"):
         check_policy_settings(PolicySettings(parameters={name: 1}))
+
+
+def measure_two_models(own_first):
+    """Return the scale of a model that serves one half of each program."""
+    scale = ServiceScale()
+    for service_us in sample_services_us():
+        half_us = service_us // 2
+        scale.add_service(0, half_us, half_us * own_first)
+        scale.add_service(half_us, 2 * half_us, half_us * (not own_first))
+    restored = ServiceScale()
+    restored.restore_state(scale.save_state())
+    restored.update(0.6, 1.0)
+    return restored
+
+
+@pytest.mark.parametrize("own_first", [True, False])
+def test_scale_covers_the_foreground_share_of_its_own_models_service(own_first):
+    scale, halves_us = measure_two_models(own_first), [us // 2 for us in sample_services_us()]
+    covered_us = sum(min(max(scale.scale_us - us * (not own_first), 0), us) for us in halves_us)
+    assert covered_us / sum(halves_us) == pytest.approx(0.6, abs=0.03)
+    assert scale.mean_us == pytest.approx(sum(halves_us) / len(halves_us), rel=0.05)

@@ -2,8 +2,9 @@
 
 import math
 from bisect import bisect
+from collections.abc import Iterable
 from itertools import accumulate
-from operator import mul, neg
+from operator import mul, neg, sub
 
 import msgspec
 
@@ -15,8 +16,8 @@ TARGET_EXPONENT = 2.0
 BRANCH_START_S = 0.6
 """Beyond the service scale, a branch starts with the slack that its target adds in this time."""
 MEDIAN_RATIO = 3.0
-"""The service scale is at least this multiple of the median program's service. If all programs are
-equally long, deferring the most served ones would only delay them just before their end."""
+"""The service scale is at least this multiple of the median program's service in its model. If all
+programs are equally long, deferring the most served ones would only delay them near their end."""
 HISTORY_S = 3600.0
 """The time constant of the long-term measurements of traffic."""
 RELAXATION_RANGE = (0.3, 0.55)
@@ -31,6 +32,12 @@ class SavedScale(msgspec.Struct, array_like=True):
     mean_us: float
     differences: dict[int, float]
     """Those that are not 0, by bin index."""
+    other_differences: dict[int, float] = {}
+
+
+def _sum_service(counts: Iterable[float]) -> list[float]:
+    """Return the service up to each bin, whose width is proportional to its bound."""
+    return list(accumulate(map(mul, counts, BIN_BOUNDS_US)))
 
 
 class ServiceScale:
@@ -40,9 +47,10 @@ class ServiceScale:
         self.scale_us = math.inf
         self.mean_us = 0.0
         """The mean service that this model has given to recent programs."""
-        self._total_us = self._other_models_us = 0.0
         self._differences = [0.0] * (len(BIN_BOUNDS_US) + 1)
         """The sum up to an index is the number of recent programs that have passed that bound."""
+        self._other_differences = self._differences.copy()
+        """The same, with each program weighted by the other models' share of its service there."""
         self._restored_us: list[int] = []
 
     def add_restored_program(self, attained_us: int) -> None:
@@ -50,46 +58,55 @@ class ServiceScale:
         self._restored_us.append(attained_us)
 
     def save_state(self) -> SavedScale:
-        differences = {index: value for index, value in enumerate(self._differences) if value}
-        return SavedScale(self.scale_us, self.mean_us, differences)
+        differences, other_differences = (
+            {index: value for index, value in enumerate(values) if value}
+            for values in (self._differences, self._other_differences)
+        )
+        return SavedScale(self.scale_us, self.mean_us, differences, other_differences)
 
     def restore_state(self, saved: SavedScale) -> None:
         self.scale_us, self.mean_us = saved.scale_us, saved.mean_us
         indexes = range(len(self._differences))
         self._differences = [saved.differences.get(index, 0.0) for index in indexes]
+        self._other_differences = [saved.other_differences.get(index, 0.0) for index in indexes]
 
     def add_service(self, earlier_us: int, attained_us: int, own_us: int) -> None:
         """Record that a program's attained service has risen from `earlier_us` to `attained_us`.
 
         This model has given `own_us` of the difference.
         """
-        self._total_us += attained_us - earlier_us
-        self._other_models_us += attained_us - earlier_us - own_us
-        self._differences[bisect(BIN_BOUNDS_US, float(earlier_us))] += 1
-        self._differences[bisect(BIN_BOUNDS_US, float(attained_us))] -= 1
+        start = bisect(BIN_BOUNDS_US, float(earlier_us))
+        end = bisect(BIN_BOUNDS_US, float(attained_us))
+        self._differences[start] += 1
+        self._differences[end] -= 1
+        if own_us < attained_us - earlier_us:
+            other_share = 1 - own_us / (attained_us - earlier_us)
+            self._other_differences[start] += other_share
+            self._other_differences[end] -= other_share
 
     def update(self, foreground_share: float, decay: float) -> None:
         """Recompute `scale_us`, and multiply the weight of all records so far by `decay`."""
         counts = list(accumulate(self._differences))[:-1]
+        own_totals = _sum_service(map(sub, counts, accumulate(self._other_differences)))
         self._differences = [decay * difference for difference in self._differences]
-        self._total_us *= decay
-        self._other_models_us *= decay
+        self._other_differences = [decay * difference for difference in self._other_differences]
         restored_us, self._restored_us = sorted(self._restored_us), []
         if not counts[0]:
             if restored_us:
                 self.scale_us = restored_us[int(foreground_share * (len(restored_us) - 1))]
             return
-        # A bin's width is proportional to its bound. Tiny programs add little to these sums.
-        totals = list(accumulate(map(mul, counts, BIN_BOUNDS_US)))
+        total = _sum_service(counts)[-1]
         last_index = len(counts) - 1
-        quantile_index = bisect(totals, foreground_share * totals[-1], hi=last_index)
+        # Tiny programs add little to a quantile of service.
+        quantile_index = bisect(own_totals, foreground_share * own_totals[-1], hi=last_index)
         median_index = bisect(counts, -counts[0] / 2, hi=last_index, key=neg)
-        mean_total_us = totals[-1] * (2 ** (1 / BINS_PER_DOUBLING) - 1) / counts[0]
-        self.mean_us = mean_total_us * (1 - self._other_models_us / max(self._total_us, 1.0))
+        mean_total_us = total * (2 ** (1 / BINS_PER_DOUBLING) - 1) / counts[0]
+        own_share = own_totals[-1] / total
+        self.mean_us = mean_total_us * own_share
         median_us = BIN_BOUNDS_US[median_index]
         # Among programs of similar length, only recomputes would take one beyond the scale.
         similarity = min(median_us / mean_total_us, 1)
-        median_ratio = MEDIAN_RATIO * max(2 * similarity**2, 1)
+        median_ratio = MEDIAN_RATIO * max(2 * similarity**2, own_share)
         self.scale_us = max(BIN_BOUNDS_US[quantile_index], median_ratio * median_us)
 
 
