@@ -1,12 +1,13 @@
 """The order and the times at which a host reads its servers' streams."""
 
-import asyncio
-import time
 from collections import Counter
+from functools import partial
+from itertools import pairwise
+from unittest.mock import Mock, patch
 
 import pytest
 
-from plas.engine.host.poll_timer import POLL_INTERVAL_S, SLICE_COUNT, PollTimer, select_slice
+from plas.engine.host.poll_timer import SLICE_COUNT, PollTimer, select_slice
 
 
 @pytest.mark.parametrize("shard_count", [1, 2, 3, 10, 18])
@@ -18,22 +19,24 @@ def test_slices_are_even_and_each_shard_has_few(shard_count):
     assert len(pairs) < SLICE_COUNT + shard_count
 
 
-def test_other_events_run_between_overdue_slices():
-    async def record_events():
-        events, loop, has_ended = [], asyncio.get_running_loop(), asyncio.Event()
+@pytest.mark.parametrize(("other_work_s", "slice_count"), [(0.0, 1), (0.07, 4), (1.0, SLICE_COUNT)])
+def test_overdue_slices_get_as_much_time_as_other_events(other_work_s, slice_count):
+    clock, batches = [0.0], [[]]
+    loop = Mock(time=lambda: clock[0])
 
-        def poll():
-            events.append("slice")
-            loop.call_soon(events.append, "other")
-            if events.count("slice") == SLICE_COUNT:
-                has_ended.set()
-            return False
+    def poll(index):
+        clock[0] += 0.02  # This overloads the host.
+        batches[-1].append(index)
+        return True
 
-        timer = PollTimer(lambda: None)
+    with patch("asyncio.get_running_loop", lambda: loop):
+        timer = PollTimer(lambda: batches.append([]))
         for index in range(SLICE_COUNT):
-            timer.add_poll(index, lambda: poll())
-        time.sleep(3 * POLL_INTERVAL_S)
-        await has_ended.wait()
-        return events
-
-    assert asyncio.run(record_events()) == ["slice", "other"] * SLICE_COUNT
+            timer.add_poll(index, partial(poll, index))
+        for _ in range(50):
+            due_at, callback = loop.call_at.call_args.args
+            clock[0] = max(clock[0] + other_work_s, due_at)
+            callback()
+    assert max(map(len, batches[10:])) == slice_count
+    indexes = [index for batch in batches for index in batch]
+    assert all((b - a) % SLICE_COUNT == 1 for a, b in pairwise(indexes))

@@ -33,6 +33,7 @@ class PollTimer:
         self._slices: list[dict[Poll, None]] = [{} for _ in range(SLICE_COUNT)]
         self._timer: asyncio.TimerHandle | None = None
         self._origin = (time.monotonic() - time.time()) % POLL_INTERVAL_S
+        self._ended_at = -math.inf
         self._tick = 0
         """The one for which `_timer` is set. Tick n is due n * `TICK_S` after `_origin`."""
 
@@ -64,18 +65,25 @@ class PollTimer:
         for tick in range(first_tick, first_tick + SLICE_COUNT):
             if self._slices[tick % SLICE_COUNT]:
                 self._tick, due_at = tick, self._origin + tick * TICK_S
-                self._timer = asyncio.get_running_loop().call_at(due_at, self._run_tick)
+                self._timer = asyncio.get_running_loop().call_at(due_at, self._run_ticks)
                 return
 
-    def _run_tick(self) -> None:
-        """Even after a delay, other events precede the next slice, so an overload starves no call.
+    def _run_ticks(self) -> None:
+        """Read overdue slices for at most as long as other events have taken since the last one.
 
-        The period then grows, and whole periods are skipped.
+        In an overload, neither the streams nor the starts and ends of calls then starve.
         """
-        polls = self._slices[self._tick % SLICE_COUNT]
-        for poll in list(polls):
-            if not poll():
-                polls.pop(poll, None)
-        missed_count = max(self._get_current_tick() - self._tick, 0) // SLICE_COUNT * SLICE_COUNT
-        self._set_timer(self._tick + missed_count + 1)
+        get_time = asyncio.get_running_loop().time
+        deadline = 2 * get_time() - self._ended_at
+        last_tick = max(self._get_current_tick(), self._tick)
+        for tick in range(self._tick, min(last_tick + 1, self._tick + SLICE_COUNT)):
+            polls = self._slices[tick % SLICE_COUNT]
+            for poll in list(polls):
+                if not poll():
+                    polls.pop(poll, None)
+            if get_time() >= deadline:
+                break
+        skipped_count = (last_tick - tick) // SLICE_COUNT * SLICE_COUNT  # Whole periods.
+        self._set_timer(tick + skipped_count + 1)
         self._on_tick()
+        self._ended_at = get_time()
