@@ -13,7 +13,7 @@ import sys
 import time
 from collections.abc import Iterator
 
-from live_swing import LiveRun, build_command, parse_arguments
+from live_swing import LiveRun, add_arguments, build_command
 
 from plas.bench.chaos.nodes import Nodes, wait_until
 from plas.bench.history import HistoryWriter, Outage
@@ -72,7 +72,10 @@ def inject_faults(run: LiveRun, nodes: Nodes, outages: HistoryWriter) -> None:
 
 
 def main() -> int:
-    run = parse_arguments(argparse.ArgumentParser(description=__doc__), load=0.55, engine_count=20)
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_arguments(parser, load=0.55, engine_count=20)
+    run = LiveRun(parser.parse_args())
+    run.write_workload()
     history_path, outages_path = run.directory / "history.jsonl", run.directory / "outages.jsonl"
     options = [f"--engines={run.arguments.engines}", f"--engine-hosts={HOST_COUNT}", "--ledger"]
     options += ["--gateways=1", "--schedulers=2", "--shards=1"]

@@ -30,12 +30,14 @@ from plas.cli.options import (
 
 DEFAULT_LOADS = [(2000, 2500.0), (60_000, 800.0), (250_000, 200.0)]
 
+_object_decoder: msgspec.json.Decoder[dict[str, Any] | None] = msgspec.json.Decoder(dict | None)
 
-def parse_json_object(text: str) -> dict[str, Any]:
+
+def parse_json_object(text: str) -> dict[str, Any] | None:
     try:
-        return msgspec.json.decode(text, type=dict[str, Any])
+        return _object_decoder.decode(text)
     except msgspec.DecodeError as error:
-        raise argparse.ArgumentTypeError(f"expected a JSON object: {error}") from error
+        raise argparse.ArgumentTypeError(f"expected a JSON object or null: {error}") from error
 
 
 def parse_load(text: str) -> tuple[int, float]:
@@ -55,7 +57,7 @@ def _add_router_arguments(parser: argparse.ArgumentParser) -> None:
         type=parse_json_object,
         default={},
         metavar="JSON",
-        help="overrides of vllm-router's program scheduling configuration",
+        help="overrides of vllm-router's program scheduling configuration; null disables it",
     )
 
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import psutil
 
+from plas.bench.live.chat import TOOL_TOKENS
 from plas.bench.peers.children import Child, fetch_list
 from plas.bench.peers.engines import Fleet
 from plas.bench.peers.routers import RouterSettings
@@ -14,12 +15,21 @@ from plas.bench.simulated_vllm.vocabulary import MODEL_DIRECTORY, export_model
 from plas.launcher.topology import LOOPBACK
 from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.engines import SIMULATED_MODEL
+from plas.protocol.segments import BYTES_PER_TOKEN
 from plas.runtime.config import ConfigError
 from plas.runtime.ports import PortReservations
 
 BLOCK_TOKENS = 64
-MESSAGE_TEMPLATE = "<{{ message.role }}>{{ message.content }}"
-"""The role tokens let the worker restore the messages, and the frontend cache its tokenization."""
+TOKENIZER_CACHE_BYTES = 2 << 30
+"""Enough that the frontend tokenizes only the new messages of a long history."""
+MESSAGE_TEMPLATE = (
+    f"{{% if tools and loop.first %}}<system>{'0' * TOOL_TOKENS * BYTES_PER_TOKEN}{{% endif %}}"
+    "<{{ message.role }}>{{ message.content }}"
+)
+"""The role tokens let the worker restore the messages, and the frontend cache its tokenization.
+
+The tools of `plas replay` become a message with their token count.
+"""
 # The defaults of Dynamo 1.6.1, which are divided by the time scale.
 THUNDERAGENT_TIMERS_S = {"scheduler-interval": 5, "acting-decay-tau": 1, "resume-timeout": 1800}
 # The engines' KV events have no token IDs, so the router models their LRU caches.
@@ -43,6 +53,7 @@ def start_dynamo(
         *(f"PYTHONPATH={directory}", f"HOME={directory}", "HF_HUB_OFFLINE=1", "DO_NOT_TRACK=1"),
         *("DYN_DISCOVERY_BACKEND=file", f"DYN_FILE_KV={directory / 'discovery'}", "DYN_LOG=warn"),
         *("DYN_REQUEST_PLANE=tcp", "DYN_EVENT_PLANE=zmq", "DYN_TOKEN_IDS_AS_BYTES=1"),
+        *(f"DYN_TOKENIZER_CACHE_BYTES={TOKENIZER_CACHE_BYTES}", "DYN_RUNTIME_NUM_WORKER_THREADS=4"),
         *(
             f"DYN_{name}_HOST={LOOPBACK}"
             for name in ("TCP_RPC", "TCP_RESPONSE_STREAM", "EVENT_PLANE")

@@ -65,6 +65,7 @@ async def serve_engine(runtime: DistributedRuntime) -> None:
 
     config = ModelRuntimeConfig()
     config.total_kv_blocks = int(block_count)
+    config.exclude_tools_when_tool_choice_none = False
     config.max_num_seqs = MAX_NUM_SEQS
     config.max_num_batched_tokens = MAX_STEP_TOKENS
     endpoint = runtime.endpoint("dynamo.backend.generate")

@@ -58,7 +58,7 @@ def _start_standalone(stack: PortReservations, fleet: Fleet, log_directory: Path
         engine_count = split_evenly(fleet.engine_count, host_count, index)
         command = [*PLAS_COMMAND, "engine", f"--standalone={LOOPBACK}:0"]
         command += [f"--engines={engine_count}", f"--engine-preset={fleet.engine_preset}"]
-        command += [f"--time-scale={fleet.time_scale}"]
+        command += [f"--time-scale={fleet.time_scale}", "--log-level=debug"]  # Logs their lag.
         hosts.append(Child(stack, command, log_directory / f"engine-{index}.log"))
     urls = [url for host in hosts for url in host.wait_until_ready(host.read_ready_urls)]
     return Engines(urls, hosts)

@@ -35,8 +35,8 @@ class RouterSettings(msgspec.Struct, frozen=True):
     """The interpreter of the environment in which the router is installed."""
     arguments: list[str] = []
     """Appended to the command line."""
-    program_scheduling: dict[str, Any] = {}
-    """Overrides of vllm-router's program scheduling configuration."""
+    program_scheduling: dict[str, Any] | None = {}
+    """Overrides of vllm-router's program scheduling configuration. None disables the feature."""
 
 
 def build_program_scheduling(cache_tokens: int, time_scale: float) -> dict[str, Any]:
@@ -86,26 +86,25 @@ def build_router_command(
         "--request-timeout-secs": TIMEOUT_S,
         "--worker-startup-check-interval": 1,
     }
+    flags = []
     if settings.name == "sglang-router":
-        flags = []
         options |= {
             "--policy": "cache_aware",
             "--log-level": "warn",
             "--eviction-interval-secs": max(1, round(EVICTION_INTERVAL_S / time_scale)),
         }
     else:
-        flags = ["--enable-program-scheduling"]
-        scheduling = build_program_scheduling(cache_tokens, time_scale)
         options |= {
             "--policy": "consistent_hash",
             "--log-level": "error",
-            "--program-scheduling-config-json": json.dumps(
-                scheduling | settings.program_scheduling
-            ),
             "--max-concurrent-requests": REQUEST_LIMIT,
             "--queue-size": REQUEST_LIMIT,
             "--listen-backlog": BACKLOG,
         }
+        if (overrides := settings.program_scheduling) is not None:
+            flags.append("--enable-program-scheduling")
+            scheduling = build_program_scheduling(cache_tokens, time_scale) | overrides
+            options["--program-scheduling-config-json"] = json.dumps(scheduling)
     module = settings.name.replace("-", "_") + ".launch_router"
     return [
         # Without this variable, sglang-router tries to download a tokenizer for each worker.
