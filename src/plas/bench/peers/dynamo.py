@@ -53,7 +53,7 @@ def start_dynamo(
         *(f"PYTHONPATH={directory}", f"HOME={directory}", "HF_HUB_OFFLINE=1", "DO_NOT_TRACK=1"),
         *("DYN_DISCOVERY_BACKEND=file", f"DYN_FILE_KV={directory / 'discovery'}", "DYN_LOG=warn"),
         *("DYN_REQUEST_PLANE=tcp", "DYN_EVENT_PLANE=zmq", "DYN_TOKEN_IDS_AS_BYTES=1"),
-        *(f"DYN_TOKENIZER_CACHE_BYTES={TOKENIZER_CACHE_BYTES}", "DYN_RUNTIME_NUM_WORKER_THREADS=4"),
+        f"DYN_TOKENIZER_CACHE_BYTES={TOKENIZER_CACHE_BYTES}",
         *(
             f"DYN_{name}_HOST={LOOPBACK}"
             for name in ("TCP_RPC", "TCP_RESPONSE_STREAM", "EVENT_PLANE")
