@@ -39,6 +39,49 @@ def test_first_commit_of_a_new_program_admits_its_call(harness):
     assert not harness.host.take_commands(Dispatch)
 
 
+def test_first_commit_admits_a_follow_up_that_joins_by_its_alias(harness):
+    harness.submit("c0", prompt_key=7, **SESSION_FIELDS)
+    harness.host.complete_next()
+    send_submit(harness, -1, "p~plas-1", "c1", base_key=7, **SESSION_FIELDS)
+    harness.shard.complete_lookup(*look_up_keys(harness), harness.now)
+    assert harness.take_batch().prompts == b"text"
+
+
+def take_error_codes(harness):
+    """Return the errors that the shard sends without a further commit."""
+    messages = harness.shard.take_ready(harness.now, max_in_flight=0).messages
+    return [message.code for _, message in messages if isinstance(message, calls.Error)]
+
+
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_ended_turn_redirects_only_a_first_send_without_a_commit(harness, has_successor):
+    harness.program_id = "root"
+    harness.submit("c0", ends_program=True, **SESSION_FIELDS)
+    harness.host.complete_next()
+    if has_successor:
+        harness.program_id = "root~plas-1"
+        harness.submit("c1", **SESSION_FIELDS)
+    send_submit(harness, -1, "root", "c2", is_first_send=True, **SESSION_FIELDS)
+    assert take_error_codes(harness) == ["program_finished"]
+    send_submit(harness, -2, "root", "c0", **SESSION_FIELDS | {"retry_key": b""})
+    assert take_error_codes(harness) == []
+
+
+def test_first_turn_is_not_redirected_before_its_end(harness):
+    harness.program_id = "root"
+    harness.submit("c0", **SESSION_FIELDS)
+    harness.host.complete_next()
+    reply = harness.submit("c1", is_first_send=True, **SESSION_FIELDS)[0]
+    assert (type(reply), reply.program_id) == (calls.Admitted, "root")
+
+
+@pytest.mark.parametrize(("is_probe", "expected"), [(False, ["base_unknown"]), (True, [])])
+def test_unknown_base_waits_for_a_commit_only_in_a_probe(harness, is_probe, expected):
+    harness.submit("c0")
+    send_submit(harness, -1, "p", "c1", base_key=5, requires_program=is_probe)
+    assert take_error_codes(harness) == expected
+
+
 def test_stored_program_is_read_in_a_commit(harness):
     harness.submit("c0")
     harness.host.complete_next()

@@ -12,6 +12,7 @@ from plas.protocol.calls import (
     PROMPT_LOST_CAUSE,
     Counters,
     CountTokens,
+    Error,
     GetUsage,
     MergeUsage,
     ProgramRequest,
@@ -209,7 +210,7 @@ class Shard:
         self._reports = ReportHandler(
             hosts, pools, lifecycle, waiters, self._usage, self._counts, self.sharing
         )
-        admission = Admission(
+        self._admission = admission = Admission(
             diversions=self.diversions,
             limits=self.limits,
             pools=pools,
@@ -350,6 +351,8 @@ class Shard:
         elif type(request) is SupplyPrompt:
             if (call := self.waiters.find_call(peer, request.request_id)) is not None:
                 self.volatile_prompts.supply_prompt(call, request.content)
+        elif type(request) is Submit and self._admission.is_superseded(request):
+            self._commits.add_hint(peer, Error(request.request_id, "program_finished", ""))
         elif not (self._stale and self._stale.live_keys and self._stale.redirect(peer, request)):
             self._loader.handle_request(peer, request, now)
 

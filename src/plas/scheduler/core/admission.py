@@ -2,7 +2,7 @@
 
 from plas.protocol.call_keys import get_root
 from plas.protocol.calls import Submit, Wait
-from plas.protocol.routing import split_program_key
+from plas.protocol.routing import build_program_key, split_program_key
 from plas.protocol.segments import count_tokens, find_context_overflow
 from plas.protocol.settings import Limits
 from plas.protocol.statistics import BATCH_REASON, is_quota
@@ -70,6 +70,19 @@ class Admission:
         if aliased is None or submission.find_program_error(aliased, request, self._limits):
             return program
         return aliased if _can_join(program, request, aliased.key) else program
+
+    def is_superseded(self, request: Submit) -> bool:
+        """Return whether a new call names its session's first program, which has had its turn.
+
+        A wrong answer is harmless, because a successor can admit any new call.
+        """
+        if not (request.is_first_send and request.alias == request.program_id.encode()):
+            return False
+        key = build_program_key(request.tenant, request.program_id)
+        if (program := self._programs.live.get(key)) is not None:
+            return not program.expects_calls()
+        target = self._aliases.find(request.tenant, request.alias)
+        return target is not None and not (target.program_key == key and target.expects_calls)
 
     def find_idle_program(self, program: Program, request: Submit) -> str:
         """Return the ID of the evicted program that `request` continues by its alias, or ""."""

@@ -138,12 +138,10 @@ class ProgramLoader:
         read.on_loss = partial(self._fail_load, key)
         read.accepts_loss = not call_keys  # Otherwise the program's row can be intact.
         request, is_live = requests[0][1], key in self._programs.live
-        if type(request) is Submit and (
-            is_live or not (request.parent or request.base_key or request.depends_on)
-        ):
+        if type(request) is Submit and (is_live or not _expects_stored_program(request)):
             on_absent = partial(self._finish_lookup, key, set(call_keys), is_live)
             self._lookups.add_read(read, [] if is_live else [key], call_keys, on_absent)
-        else:  # The request expects a stored program.
+        else:
             self._commits.reads.add(read)
 
     def _finish_lookup(self, key: str, read_keys: set[bytes], was_live: bool, now: float) -> None:
@@ -235,6 +233,11 @@ class ProgramLoader:
         else:
             self._commits.add_reply(peer, build_loss_error(request.request_id))
         return program if program.is_deleted else None
+
+
+def _expects_stored_program(request: Submit) -> bool:
+    """With an alias, the base can be a call of another program."""
+    return bool(request.parent or request.depends_on or (request.base_key and not request.alias))
 
 
 def _build_lookup(request: ProgramRequest, program_key: str) -> Submit:

@@ -1,7 +1,7 @@
 """What a shard does with the requests of gateways."""
 
 from collections.abc import Callable
-from typing import Any
+from typing import Any, cast
 
 from plas.protocol import calls
 from plas.protocol.call_keys import describe_expired_call, get_root, is_generated_call_id
@@ -94,7 +94,12 @@ class RequestHandler:
             is_miss = error.code in ("program_not_found", "call_not_found")
             if is_miss and isinstance(request, calls.ChangeRequest):
                 self._late_changes.record_missed_change(request, now)
-            self._commits.add_reply(peer, error.build_reply(request.request_id))
+            reply = error.build_reply(request.request_id)
+            # A probe of the gateway takes this error as the answer.
+            if error.code == "base_unknown" and not cast(calls.Submit, request).requires_program:
+                self._commits.add_hint(peer, reply)
+            else:
+                self._commits.add_reply(peer, reply)
 
     def _answer_from_tombstone(self, peer: int, request: ProgramRequest, program: Program) -> None:
         reply = build_deleted_error(request.request_id, request.program_id)

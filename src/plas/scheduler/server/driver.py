@@ -255,7 +255,7 @@ class SchedulerServer:
             for connection, messages in inbox:
                 self._handle_messages(connection, messages)
             for shard in self.shards.values():
-                self._pipeline.start_lookup(shard)
+                self._pipeline.start_lookup(shard, self._commit_interval_s > 0)
                 self._send_output(shard)
             self.balancing.report_news()
 

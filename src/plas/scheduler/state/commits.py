@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from plas.protocol.calls import AnyReply, Call, TextDelta, TextDeltas
+from plas.protocol.calls import AnyReply, Error, Call, TextDelta, TextDeltas
 from plas.protocol.engines import CommandFrame, HostCommand
 from plas.protocol.routing import split_program_key
 from plas.protocol.usage import UsageRecord
@@ -213,6 +213,10 @@ class CommitQueue:
 
     def add_reply(self, peer: int, reply: AnyReply) -> None:
         self.transaction.replies.append((peer, reply))
+
+    def add_hint(self, peer: int, error: Error) -> None:
+        """Reply without a commit. The gateway may only resend the request in another form."""
+        self._messages.append((peer, error))
 
     def add_stored_reply(
         self,
