@@ -39,7 +39,7 @@ SYNTHETIC_PEERS = [
     )
 ]
 RECORDED_PEERS = [
-    RouterSettings("vllm-router", "", program_scheduling=None),
+    RouterSettings("vllm-router", "", ["--policy=least_load"], program_scheduling=None),
     RouterSettings("dynamo-kv", ""),
 ]
 

@@ -13,6 +13,7 @@ import httpx
 import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
+from plas.bench.live.resources import measure_steal_s
 from plas.bench.report import (
     GOODPUT_MAX_SLOWDOWN,
     SHORT_PROGRAM_MAX_CALLS,
@@ -58,6 +59,7 @@ class LiveRun:
         self._window_s = [periods * arguments.period_s for periods in arguments.window]
         self._start_at = 0.0
         self._cpu_percents = [0.0]
+        self._initial_steal_s = measure_steal_s()
 
     def write_workload(self, *source: object) -> None:
         """`source` follows `plas workload`. The default is two periods of the scenario `swing`."""
@@ -150,7 +152,9 @@ class LiveRun:
             figures.append(f"longest wait {report['max_wait_s']:.0f} s")
             figures.append(f"{count_unavailable(gateway_url)} shard_at_capacity or other 503")
         figures.append(f"client lag {report['max_lag_s']:.2f} wall s")
-        figures += (f"peak CPU {max(self._cpu_percents):.0f}%", *other_figures)
+        steal_s = measure_steal_s() - self._initial_steal_s
+        figures.append(f"peak CPU {max(self._cpu_percents):.0f}%, {steal_s:.0f} s stolen")
+        figures += other_figures
         print(f"{name}, seed {self.arguments.seed}: {'; '.join(figures)}", flush=True)
 
     def _sample_cpu(self) -> None:

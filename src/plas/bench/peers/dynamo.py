@@ -20,7 +20,7 @@ from plas.runtime.config import ConfigError
 from plas.runtime.ports import PortReservations
 
 BLOCK_TOKENS = 64
-TOKENIZER_CACHE_BYTES = 2 << 30
+TOKENIZER_CACHE_BYTES = 4 << 30
 """Enough that the frontend tokenizes only the new messages of a long history."""
 MESSAGE_TEMPLATE = (
     f"{{% if tools and loop.first %}}<system>{'0' * TOOL_TOKENS * BYTES_PER_TOKEN}{{% endif %}}"

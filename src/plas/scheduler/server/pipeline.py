@@ -81,7 +81,11 @@ class CommitPipeline:
     def start_lookup(self, shard: Shard, has_interval: bool) -> None:
         """If commits end within their interval, a lookup is no faster and only costs CPU."""
         has_capacity = len(self._lookups) < MAX_LOOKUPS_IN_FLIGHT
-        if (self._commits or not has_interval) and has_capacity and (pending := shard.take_lookup()):
+        if (
+            (self._commits or not has_interval)
+            and has_capacity
+            and (pending := shard.take_lookup())
+        ):
             task = asyncio.create_task(self._look_up_keys(pending.lookup))
             task.add_done_callback(self._handle_task_end)
             self._lookups[task] = shard, pending
