@@ -228,7 +228,7 @@ def test_commit_reads_a_new_program_if_its_lookup_gets_no_answer(monkeypatch, st
         await submit_in_turn(server, connection, range(2))
         store.is_available = True
         await wait_until(lambda: len(connection.error_codes) == 2)
-        assert [len(lookup.program_keys) for lookup in lookups] == [1]
+        assert [len(lookup.program_keys) for lookup in lookups] == [1, 1]  # Idle, then busy.
 
     monkeypatch.setattr("plas.scheduler.server.pipeline.LOOKUP_TIMEOUT_S", 0.01)
     asyncio.run(submit_calls())
