@@ -40,7 +40,15 @@ SYNTHETIC_PEERS = [
 ]
 RECORDED_PEERS = [
     RouterSettings("vllm-router", "", ["--policy=least_load"], program_scheduling=None),
-    RouterSettings("dynamo-kv", ""),
+    RouterSettings(
+        "dynamo-kv",
+        "",
+        [
+            "--router-prefill-load-scale=30",
+            "--router-queue-policy=wspt",
+            "--router-queue-threshold=0.5",
+        ],
+    ),
 ]
 
 
