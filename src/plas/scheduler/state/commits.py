@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from plas.protocol.calls import AnyReply, Error, Call, TextDelta, TextDeltas
+from plas.protocol.calls import AnyReply, Call, Error, TextDelta, TextDeltas
 from plas.protocol.engines import CommandFrame, HostCommand
 from plas.protocol.routing import split_program_key
 from plas.protocol.usage import UsageRecord
