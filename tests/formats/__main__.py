@@ -2,7 +2,7 @@
 
 import sys
 
-from plas.protocol.base import PROTOCOL_VERSION
+from plas.protocol.versions import PROTOCOL_VERSION
 from tests.formats.description import describe_formats
 from tests.formats.snapshots import list_differences, read_release, read_snapshot, write_snapshot
 

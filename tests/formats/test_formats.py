@@ -2,7 +2,7 @@
 
 import pytest
 
-from plas.protocol.base import PROTOCOL_VERSION
+from plas.protocol.versions import PROTOCOL_VERSION
 from tests.formats.description import SOURCE_DIRECTORY, describe_formats
 from tests.formats.snapshots import (
     COMMAND,

@@ -169,7 +169,7 @@ def test_redaction_keeps_the_prompt_of_a_program_that_is_evicted_in_its_commit(m
     harness.commit()
     harness.database.close()
     batch, statuses = batches[0], {"t\x1fdeleted": ProgramStatus.DELETED}
-    redactor = LogRedactor({"cell": 0}, lambda _, key: statuses.get(key), list)
+    redactor = LogRedactor({"cell": 0, "schema_version": 6}, lambda _, key: statuses.get(key), list)
     assert (batch.prompts, len(batch.archived_prompts)) == (b"KEPTERASED", 2)
     assert redactor.redact_record(0, batch.number, batch.record, 10)[1] == [(4, 6)]
 

@@ -4,6 +4,7 @@ import asyncio
 import socket
 import sqlite3
 from contextlib import AsyncExitStack, closing, suppress
+from functools import partial
 
 import msgspec
 import psycopg
@@ -24,9 +25,9 @@ from tests.store.writer import retry_until_available
 
 pytestmark = pytest.mark.anyio
 
-RELEASED_CREDENTIALS = (
-    rpc.Credentials("secret", "protocol 1, cell 0 of 1, 2 shards"),
-    rpc.Credentials("secret", "protocol 2, cell 0 of 1, 2 initial shards"),
+RELEASED_LAYOUTS = (
+    b"protocol 1, cell 0 of 1, 2 shards",
+    b"protocol 2, cell 0 of 1, 2 initial shards",
 )
 
 
@@ -87,12 +88,25 @@ async def serve_forever(address, credentials):
         await asyncio.Future()
 
 
+async def send_layout(layout, reader, writer):
+    """Send the first frame of a release before 0.5.0, and wait for the rejection."""
+    with closing(writer), suppress(OSError):
+        writer.write((rpc.NONCE_BYTES + len(layout)).to_bytes(4) + bytes(rpc.NONCE_BYTES) + layout)
+        await reader.read()
+
+
+async def serve_layout(address, layout):
+    server = await asyncio.start_server(partial(send_layout, layout), *rpc.split_address(address))
+    with closing(server):
+        await asyncio.Future()
+
+
 async def run_scheduler(cell):
-    await serve_forever(cell.peer_address, RELEASED_CREDENTIALS[0])
+    await serve_layout(cell.peer_address, RELEASED_LAYOUTS[0])
 
 
 async def run_store_member(cell):
-    await serve_forever(cell.member_address, RELEASED_CREDENTIALS[1])
+    await serve_layout(cell.member_address, RELEASED_LAYOUTS[1])
 
 
 async def run_paused_scheduler(cell):
@@ -102,10 +116,9 @@ async def run_paused_scheduler(cell):
 
 async def run_gateway(cell):
     while True:
-        with suppress(OSError, rpc.HandshakeError):
-            await rpc.connect(
-                cell.own_address, RELEASED_CREDENTIALS[1], msgspec.Raw, ignore_event, ignore_event
-            )
+        with suppress(OSError):
+            streams = await asyncio.open_connection(*rpc.split_address(cell.own_address))
+            await send_layout(RELEASED_LAYOUTS[1], *streams)
         await asyncio.sleep(0.05)
 
 

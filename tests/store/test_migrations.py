@@ -108,13 +108,14 @@ async def test_running_scheduler_cannot_write_after_a_postgres_migration(postgre
 
 async def test_released_scheduler_cannot_write_to_a_migrated_sqlite_store(tmp_path, monkeypatch):
     unpack_fixture(tmp_path)
-    monkeypatch.setattr("plas.store.sqlite.client.SCHEMA_VERSION", FIRST_SCHEMA_VERSION)
+    for name in ("SCHEMA_VERSION", "MIN_SCHEMA_VERSION"):
+        monkeypatch.setattr(f"plas.store.sqlite.client.{name}", FIRST_SCHEMA_VERSION)
     credentials = Credentials("secret", "layout")
     async with serve_sqlite(
         tmp_path / "store-0", f"{HOST}:0", credentials, FIXTURE_LAYOUT
     ) as server:
         store = SqliteClient(f"{HOST}:{server.sockets[0].getsockname()[1]}", credentials)
-        with pytest.raises(StorePermanentError, match="the scheduler has version 6"):
+        with pytest.raises(StorePermanentError, match="supports versions 6 to 6"):
             await store.send_heartbeat(SCHEDULER)
         await store.close()
 

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from plas.admin.claims import find_latest_map
 from plas.admin.stores import FleetStores
+from plas.protocol.versions import PROTOCOL_VERSION
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.store.interface import StoreState
 
@@ -30,11 +31,14 @@ async def initialize_fleet(config: ClusterConfig) -> list[int]:
                 "back its data, or accept the loss with `plas recover --accept-loss`"
             )
         cells = _list_uninitialized_cells(stores, states)
-        await stores.migrate_schemas(cells)
+        await stores.migrate_schemas(cells, PROTOCOL_VERSION)
         await stores.hold_stores(cells, FIRST_MAP_VERSION)
         min_map_versions = dict.fromkeys(initial_map.cells, FIRST_MAP_VERSION)
         first_map = replace(
-            initial_map, version=FIRST_MAP_VERSION, min_map_versions=min_map_versions
+            initial_map,
+            version=FIRST_MAP_VERSION,
+            min_map_versions=min_map_versions,
+            fleet_version=PROTOCOL_VERSION,
         )
         # With recovery version 0, a node that remembers an earlier life of a store still stops it.
         await stores.release_stores(FIRST_MAP_VERSION, first_map, dict.fromkeys(cells, 0))

@@ -109,7 +109,7 @@ class _Recovery:
                 await self._apply_plan(plan, hold_version)
                 return plan.slot_map
             hold_version = plan.slot_map.version
-            await stores.migrate_schemas(self._states)
+            await stores.migrate_schemas(self._states, plan.slot_map.get_fleet_version())
             await stores.hold_stores(plan.held_cells, hold_version)
             await self._stop_lost_cells()
         return None

@@ -77,6 +77,35 @@ class Fleet(Protocol):
     async def gather(self, jobs: Iterable[Awaitable[T]]) -> list[T]: ...
 
 
+async def publish_map(fleet: Fleet, slot_map: SlotMap, **changes: object) -> None:
+    """Propose the successor of `slot_map`, and offer whichever successor is decided to all."""
+    proposal = replace(slot_map, version=slot_map.version + 1, **changes)
+    while fleet.get_slot_map().version == slot_map.version:
+        fleet.offer_slot_map(slot_map.get_deciding_cell(), proposal)
+        await fleet.sleep(POLL_INTERVAL_S)
+    decided = fleet.get_slot_map()
+    for cell in slot_map.cells | decided.cells:
+        fleet.offer_slot_map(cell, decided)
+
+
+async def spread_map(fleet: Fleet, slot_map: SlotMap, ends_resize: bool = False) -> None:
+    """Wait until every shard has stored `slot_map`, or a later one."""
+
+    async def wait_for_shard(cell: int, shard: int) -> None:
+        request = ListPrograms(0, shard, slot_map.version, None, ends_resize=ends_resize)
+        while not isinstance(await fleet.fetch(cell, copy(request)), ProgramKeys):
+            fleet.offer_slot_map(cell, slot_map)
+            await fleet.sleep(POLL_INTERVAL_S)
+
+    await fleet.gather(wait_for_shard(*shard) for shard in list_shards(slot_map.cells))
+
+
+async def fetch_stats(fleet: Fleet, cell: int, shard: int) -> ShardStats:
+    reply = await fleet.fetch(cell, GetStats(0, shard, include_engines=True))
+    assert isinstance(reply, ShardStats)
+    return reply
+
+
 class Coordinator:
     """Gives the fleet exactly `cells`, weighted by `engine_counts` or else by live engines."""
 
@@ -126,28 +155,14 @@ class Coordinator:
                 logger.info("waiting: %s", error)
 
     async def _publish_map(self, slot_map: SlotMap, **changes: object) -> None:
-        """Propose the successor of `slot_map`, and spread whichever successor is decided."""
-        fleet, proposal = self._fleet, replace(slot_map, version=slot_map.version + 1, **changes)
-        deciding_cell = slot_map.get_deciding_cell()
-        previous_step, self.step = self.step, f"waiting for cell {deciding_cell} to store the map"
-        while fleet.get_slot_map().version == slot_map.version:
-            fleet.offer_slot_map(deciding_cell, proposal)
-            await fleet.sleep(POLL_INTERVAL_S)
-        decided, self.step = fleet.get_slot_map(), previous_step
-        for cell in slot_map.cells | decided.cells:
-            fleet.offer_slot_map(cell, decided)
+        previous_step = self.step
+        self.step = f"waiting for cell {slot_map.get_deciding_cell()} to store the map"
+        await publish_map(self._fleet, slot_map, **changes)
+        self.step = previous_step
 
     async def _spread_map(self, slot_map: SlotMap, ends_resize: bool = False) -> None:
-        """Wait until every shard has stored `slot_map`, or a later one."""
-
-        async def wait_for_shard(cell: int, shard: int) -> None:
-            request = ListPrograms(0, shard, slot_map.version, None, ends_resize=ends_resize)
-            while not isinstance(await self._fleet.fetch(cell, copy(request)), ProgramKeys):
-                self._fleet.offer_slot_map(cell, slot_map)
-                await self._fleet.sleep(POLL_INTERVAL_S)
-
         self.step = "waiting for every shard to store the slot map"
-        await self._fleet.gather(wait_for_shard(*shard) for shard in list_shards(slot_map.cells))
+        await spread_map(self._fleet, slot_map, ends_resize)
 
     async def _add_shards(self, slot_map: SlotMap) -> None:
         cells = dict(self._cells)
@@ -158,12 +173,9 @@ class Coordinator:
         await self._publish_map(slot_map, cells=cells, resize=resize, recovery_scope=None)
 
     async def _collect_stats(self, cells: dict[int, CellEntry]) -> dict[ShardAddress, ShardStats]:
-        async def fetch_stats(cell: int, shard: int) -> tuple[ShardAddress, ShardStats]:
-            reply = await self._fleet.fetch(cell, GetStats(0, shard, include_engines=True))
-            assert isinstance(reply, ShardStats)
-            return (cell, shard), reply
-
-        return dict(await self._fleet.gather(fetch_stats(*shard) for shard in list_shards(cells)))
+        shards = list_shards(cells)
+        stats = await self._fleet.gather(fetch_stats(self._fleet, *shard) for shard in shards)
+        return dict(zip(shards, stats, strict=True))
 
     async def _purge_stale_programs(self, slot_map: SlotMap) -> None:
         """Every shard also stores `slot_map`, so a store without it is an old one from now on."""

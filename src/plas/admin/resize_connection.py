@@ -1,7 +1,7 @@
-"""Connects the coordinator of a resize to a running fleet."""
+"""Connects the coordinator of a resize, or of an upgrade, to a running fleet."""
 
 import asyncio
-from collections.abc import Awaitable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
 from plas.admin.resize import Coordinator, ShardUnavailableError
@@ -36,6 +36,10 @@ class FleetConnection:
         if slot_map.version > self._owners.slot_map.version:
             directory.exchange_slot_map()  # Schedulers do not announce each step to other cells.
 
+    def list_schedulers(self, cell: int) -> list[str]:
+        """Return the addresses of the live ones, as the cell has last announced them."""
+        return self._owners.cells.use_link(cell).directory.announced_addresses
+
     async def fetch(self, cell: int, request: ShardRequest) -> AnyReply:
         try:
             async with self._semaphore:
@@ -57,6 +61,27 @@ class FleetConnection:
                 task.cancel()
 
 
+async def run_on_fleet(config: ClusterConfig, job: Callable[[FleetConnection], Awaitable[T]]) -> T:
+    """Raises `ConfigError` if the first cell with shards rejects this process."""
+    cells = range(len(config.cells))
+    if (first_cell := next(filter(config.get_shard_count, cells), None)) is None:
+        raise ConfigError("every cell has shard_count = 0; a fleet needs at least one shard")
+    owners = Owners(config, first_cell, role="remote")
+    for cell in cells:
+        owners.cells.use_link(cell)  # Any of them can have the latest slot map.
+    links = asyncio.create_task(owners.cells.run())
+    tasks = links, (result := asyncio.ensure_future(job(FleetConnection(owners))))
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        if links.done():
+            links.result()
+        return result.result()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+
+
 async def resize_fleet(
     config: ClusterConfig, engine_counts: dict[int, int] | None = None
 ) -> tuple[SlotMap, int]:
@@ -65,24 +90,11 @@ async def resize_fleet(
     Return the final slot map, and the number of moved programs.
     """
     cells = {index: cell for index, cell in config.build_cell_entries().items() if cell.shard_count}
-    if not cells:
-        raise ConfigError("every cell has shard_count = 0; a fleet needs at least one shard")
-    owners = Owners(config, min(cells), role="remote")
-    for cell in range(len(config.cells)):
-        owners.cells.use_link(cell)  # Any of them can have the latest slot map.
-    coordinator = Coordinator(
-        FleetConnection(owners),
-        cells,
-        config.time_scale,
-        engine_counts,
-    )
-    tasks = [asyncio.create_task(job) for job in (owners.cells.run(), coordinator.run())]
-    try:
+
+    async def run_coordinator(fleet: FleetConnection) -> tuple[SlotMap, int]:
+        coordinator = Coordinator(fleet, cells, config.time_scale, engine_counts)
         with report_progress(lambda: f"{coordinator.step}; {coordinator.moved_count:,} moved"):
-            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        done.pop().result()
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.wait(tasks)
-    return owners.slot_map, coordinator.moved_count
+            await coordinator.run()
+        return fleet.get_slot_map(), coordinator.moved_count
+
+    return await run_on_fleet(config, run_coordinator)

@@ -10,6 +10,7 @@ from typing import Self, TypeVar
 import msgspec
 
 from plas.protocol.slots import SlotMap
+from plas.protocol.versions import MIN_PROTOCOL_VERSION
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.scheduler.server.upgrade import MigrationGuard
 from plas.store.connect import build_layout, create_back_end
@@ -19,6 +20,7 @@ from plas.store.interface import (
     StorePermanentError,
     StoreState,
     StoreUnavailableError,
+    get_schema_version,
 )
 from plas.store.rollback import RETRY_INTERVAL_S
 
@@ -89,12 +91,14 @@ class FleetStores:
             if state.membership.is_initialized()
         }
 
-    async def migrate_schemas(self, cells: Iterable[int]) -> None:
-        """Create or migrate each schema. A migration waits until the old release has stopped."""
+    async def migrate_schemas(
+        self, cells: Iterable[int], fleet_version: int = MIN_PROTOCOL_VERSION
+    ) -> None:
+        """Create or migrate each schema. An offline migration waits for the old nodes to stop."""
 
         async def migrate_schema(cell: int, store: Store) -> None:
             await MigrationGuard(self.config, cell, None, store).wait_until_safe()
-            await store.migrate(build_layout(self.config, cell))
+            await store.migrate(build_layout(self.config, cell), get_schema_version(fleet_version))
 
         await self.run_operation(cells, migrate_schema)
 

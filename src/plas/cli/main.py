@@ -25,6 +25,7 @@ COMMANDS = (
     "migrate",
     "reload",
     "resize",
+    "upgrade",
     "workload",
     "replay",
     "simulate",

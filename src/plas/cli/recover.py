@@ -5,30 +5,21 @@ be running. If it is interrupted, run it again.
 """
 
 import argparse
-from pathlib import Path
 
 import uvloop
 
 from plas.admin.recover import RecoveryOptions, recover_fleet
 from plas.admin.recovery_plan import Loss
+from plas.cli.fleet_options import add_location_arguments
 from plas.cli.options import parse_non_negative_int
 from plas.deploy.data_directory import CONFIG_FILE
 from plas.launcher.reload_status import find_launcher
-from plas.launcher.topology import DEFAULT_DATA_DIR
 from plas.runtime.config import ConfigError, load_config
 from plas.runtime.logs import configure_logging
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    fleet = parser.add_mutually_exclusive_group()
-    fleet.add_argument("--config", type=Path, metavar="FILE", help="the fleet's TOML file")
-    fleet.add_argument(
-        "--data-dir",
-        type=Path,
-        default=DEFAULT_DATA_DIR,
-        metavar="DIR",
-        help="directory of a running `plas up` (default: %(default)s)",
-    )
+    add_location_arguments(parser)
     parser.add_argument(
         "--accept-loss",
         action="store_true",

@@ -7,30 +7,19 @@ capacity of its engines.
 
 import argparse
 import sys
-from pathlib import Path
 
 import uvloop
 
 from plas.admin.resize_connection import resize_fleet
+from plas.cli.fleet_options import add_location_arguments
 from plas.cli.options import parse_positive_int
 from plas.launcher.resize import resize_local_cluster
-from plas.launcher.topology import DEFAULT_DATA_DIR
 from plas.runtime.config import ConfigError, load_config
 from plas.runtime.logs import configure_logging
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    fleet = parser.add_mutually_exclusive_group()
-    fleet.add_argument(
-        "--data-dir",
-        type=Path,
-        default=DEFAULT_DATA_DIR,
-        metavar="DIR",
-        help="directory of a running `plas up` (default: %(default)s)",
-    )
-    fleet.add_argument(
-        "--config", type=Path, metavar="FILE", help="configuration of a fleet of several machines"
-    )
+    add_location_arguments(parser)
     for option, description in (
         ("--cells", "number of cells"),
         ("--shards", "shards per cell (default: unchanged, or as the engines require)"),

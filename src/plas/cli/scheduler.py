@@ -110,7 +110,9 @@ async def _listen(
     try:
         return await rpc.serve(
             arguments.listen,
-            build_credentials(config, arguments.cell),
+            build_credentials(
+                config, arguments.cell, lambda: server.slot_maps.current.get_fleet_version()
+            ),
             ToScheduler,
             server.receive_messages,
             server.forget_connection,

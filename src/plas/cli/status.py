@@ -104,6 +104,14 @@ def describe_tiers(model: dict[str, Any]) -> Iterator[str]:
             )
 
 
+def describe_version(status: dict[str, Any]) -> str:
+    version, node_versions = status["fleet_version"], status["node_versions"]
+    if (next_version := max(node_versions, default=0)) <= version:
+        return str(version)
+    nodes = "some" if version in node_versions else "all"
+    return f"{version}, not finalized; {nodes} serving nodes support {next_version}"
+
+
 def format_status(url: str, status: dict[str, Any]) -> str:
     bound_s = status["worst_case_bound_s"]
     summary = (
@@ -116,6 +124,7 @@ def format_status(url: str, status: dict[str, Any]) -> str:
         "Programs  {live_program_count:,} live\n"
         "Calls     {running_call_count:,} on engines, {waiting_call_count:,} waiting"
     ).format(url=url, bound=f"{math.ceil(bound_s):,} s" if bound_s else "none", **status)
+    summary += f"\nVersion   {describe_version(status)}"
     if any(status.get("batch", {}).values()):
         summary += (
             "\nBatch     {live_program_count:,} live programs with {open_call_count:,} open calls, "

@@ -1,7 +1,7 @@
 """Authenticated connections that carry batches of messages.
 
-A frame is a 4-byte length and a msgpack array. Each side first sends a nonce and its fleet's
-layout, then an HMAC of both nonces under the cluster secret.
+A frame is a 4-byte length and a msgpack array. Each side first sends a nonce, its `Versions` and
+its fleet's layout, then an HMAC of both nonces under the cluster secret.
 """
 
 import asyncio
@@ -18,6 +18,8 @@ from typing import Any, cast
 
 import msgspec
 
+from plas.protocol.versions import Versions, split_greeting
+
 MAX_FRAME_BYTES = 1 << 30
 MAX_HANDSHAKE_BYTES = 1024
 HANDSHAKE_TIMEOUT_S = 3.0
@@ -31,10 +33,10 @@ _HOST_PATTERN = re.compile(r"([\w:%-]{1,63}(\.|\Z))+")
 class HandshakeError(Exception):
     """The peer has another secret, protocol version, fleet ID or layout."""
 
-    def __init__(self, reason: str, peer_layout: bytes) -> None:
+    def __init__(self, reason: str, peer_versions: Versions | None) -> None:
         super().__init__(reason)
-        self.peer_layout = peer_layout
-        """Empty if the peer has stated none. It is not authenticated."""
+        self.peer_versions = peer_versions
+        """None if the peer has stated none. They are not authenticated."""
 
 
 class Credentials(msgspec.Struct, eq=False, weakref=True):
@@ -46,6 +48,8 @@ class Credentials(msgspec.Struct, eq=False, weakref=True):
     """By the certificates of each `ca_file` that the process still trusts, oldest first."""
     peer_addresses: set[str] = set()
     """Those at which `connect` has authenticated a peer."""
+    get_fleet_version: Callable[[], int] = int
+    """Returns 0 while the node does not know it."""
 
 
 class Connection(asyncio.Protocol):
@@ -71,7 +75,7 @@ class Connection(asyncio.Protocol):
         self._loop = asyncio.get_running_loop()
         self._nonce = os.urandom(NONCE_BYTES)
         self._peer_nonce: bytes | None = None
-        self._peer_layout = b""
+        self.peer_versions: Versions | None = None
         self._buffer = bytearray()
         self._outbox: list[Any] = []
         self._is_closed_locally = False
@@ -87,7 +91,8 @@ class Connection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.close)
-        self._write_frame(self._nonce + self._credentials.layout.encode())
+        self._versions = Versions(self._credentials.get_fleet_version())
+        self._write_frame(self._nonce + self._versions.encode() + self._credentials.layout.encode())
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._handshake_timer.cancel()
@@ -118,7 +123,13 @@ class Connection(asyncio.Protocol):
 
     def flush(self) -> None:
         messages, self._outbox = self._outbox, []
-        if messages and not self._transport.is_closing():
+        if not messages or self._transport.is_closing():
+            return
+        # A node that has connected after a finalization's check would fail on a new format.
+        peer = self.peer_versions
+        if peer is not None and peer.max_version < self._credentials.get_fleet_version():
+            self.close()
+        else:
             self._write_messages(messages)
 
     def get_client_nonce(self) -> bytes:
@@ -171,9 +182,13 @@ class Connection(asyncio.Protocol):
 
     def _continue_handshake(self, frame: bytes) -> None:
         if self._peer_nonce is None:
-            self._peer_nonce, layout = frame[:NONCE_BYTES], frame[NONCE_BYTES:]
-            self._peer_layout = layout
-            if layout != self._credentials.layout.encode():
+            self._peer_nonce = frame[:NONCE_BYTES]
+            self.peer_versions, layout = split_greeting(frame[NONCE_BYTES:])
+            if self.peer_versions and (
+                conflict := self._versions.find_conflict(self.peer_versions)
+            ):
+                self._fail_handshake(conflict)
+            elif self.peer_versions is None or layout != self._credentials.layout.encode():
                 self._fail_handshake(f"peer has {layout!r}, expected {self._credentials.layout!r}")
             else:
                 self._write_frame(self._sign(self._is_server, self._peer_nonce + self._nonce))
@@ -188,7 +203,7 @@ class Connection(asyncio.Protocol):
             self._fail_handshake("peer has another cluster secret")
 
     def _fail_handshake(self, reason: str) -> None:
-        self.handshake_error = HandshakeError(reason, self._peer_layout)
+        self.handshake_error = HandshakeError(reason, self.peer_versions)
         logger.warning("closing connection: %s", reason)
         if self._on_rejection is not None:
             self._on_rejection(self)

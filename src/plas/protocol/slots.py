@@ -15,6 +15,7 @@ from plas.protocol.base import Message
 from plas.protocol.models import ModelTable
 from plas.protocol.routing import hash_program, split_program_key
 from plas.protocol.settings import Limits
+from plas.protocol.versions import MIN_PROTOCOL_VERSION
 
 SLOTS_PER_INITIAL_SHARD = 1 << 16
 
@@ -102,6 +103,16 @@ class SlotMap(Message):
     """Of the recoveries since the last resize began, unless they gave up all unlisted cells."""
     last_recovery_version: int = 0
     """The version that `plas recover` has last written. See `Submit.forwarded_version`."""
+    fleet_version: int = 0
+    """Set by `plas init` and `plas upgrade --finalize`. Read it with `get_fleet_version`."""
+
+    def get_fleet_version(self) -> int:
+        """Return the protocol version whose formats the fleet writes.
+
+        A store has this version's schema before it has this map. An offline migration raises the
+        schema to that of `MIN_PROTOCOL_VERSION`, and leaves the map.
+        """
+        return max(self.fleet_version, MIN_PROTOCOL_VERSION)
 
     def get_source(self) -> Assignment:
         """Return the assignment before the open resize, or else the current one."""
@@ -158,6 +169,10 @@ class SlotMapCache:
     def __init__(self, initial: SlotMap, on_change: Callable[[], None] = lambda: None) -> None:
         self.current = initial
         self._on_change = on_change
+
+    def get_known_fleet_version(self) -> int:
+        """Return 0 while the map is only the configuration's."""
+        return self.current.get_fleet_version() if self.current.version else 0
 
     def update(self, slot_map: SlotMap) -> None:
         if slot_map.version > self.current.version:

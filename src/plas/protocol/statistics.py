@@ -312,6 +312,10 @@ class ShardLoad(msgspec.Struct, gc=False):
     """By host, the servers of those engines. A lost host has no entry."""
     departed_nodes: list[str] = []
     """The nodes of the cell that have left so recently that they can be restarting."""
+    node_versions: list[int] = []
+    """Each `Versions.max_version` among the owner and its peers."""
+    outdated_nodes: list[tuple[str, int]] = []
+    """The peers whose `Versions.max_version` is below the owner's, with that version."""
     missing_node_counts: dict[str, int] = {}
     """By role, the cell's configured schedulers and gateways that have stopped."""
     tiers: dict[TierKind, TierTotals] = {}

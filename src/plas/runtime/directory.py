@@ -109,8 +109,8 @@ class Directory:
         self._cell = cell
         self._slot_maps = slot_maps
         self._owners: defaultdict[int, Owner] = defaultdict(lambda: Owner(lost_at=time.monotonic()))
-        self._credentials = build_credentials(config, cell)
-        self._announced_addresses = list(addresses)
+        self._credentials = build_credentials(config, cell, slot_maps.get_known_fleet_version)
+        self.announced_addresses = list(addresses)
         self._announced_map_version: int | None = None
         self._connections: dict[str, rpc.Connection | None] = {}
         self._clock_offsets_s: dict[rpc.Connection, float] = {}
@@ -253,7 +253,7 @@ class Directory:
                     connection.silent_ticks += tick_count
 
     def _list_addresses(self) -> set[str]:
-        addresses = set(self._announced_addresses)
+        addresses = set(self.announced_addresses)
         if entry := self._slot_maps.current.cells.get(self._cell):
             addresses.update(entry.schedulers)
         if self._cell < len(self._config.cells):
@@ -315,8 +315,8 @@ class Directory:
 
     def _apply_announcement(self, connection: rpc.Connection, announcement: Announcement) -> None:
         self._clock_offsets_s[connection] = announcement.sent_at - time.monotonic()
-        if announcement.scheduler_addresses != self._announced_addresses:
-            self._announced_addresses = announcement.scheduler_addresses
+        if announcement.scheduler_addresses != self.announced_addresses:
+            self.announced_addresses = announcement.scheduler_addresses
             self._needs_connections.set()
         self._announced_map_version = announcement.map_version
         if announcement.map_version < self._slot_maps.current.version:

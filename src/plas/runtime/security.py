@@ -5,7 +5,7 @@ import ipaddress
 import logging
 import re
 import ssl
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
@@ -13,7 +13,6 @@ from weakref import WeakSet
 
 from cryptography import x509
 
-from plas.protocol.base import PROTOCOL_VERSION
 from plas.protocol.rpc import Credentials, split_address
 from plas.runtime.config import ClusterConfig, ConfigError, TlsSettings
 
@@ -110,13 +109,15 @@ def renew_server_context(tls: TlsSettings, context: ssl.SSLContext | None) -> ss
     return context or new_context
 
 
-def build_credentials(config: ClusterConfig, cell: int) -> Credentials:
+def build_credentials(
+    config: ClusterConfig, cell: int, get_fleet_version: Callable[[], int] = int
+) -> Credentials:
     """Return the credentials for connections within, or into, `cell`."""
     layout = (
-        f"protocol {PROTOCOL_VERSION}, cell {cell} of {config.get_initial_cell_count()}, "
+        f"cell {cell} of {config.get_initial_cell_count()}, "
         f"{config.shard_count} initial shards, fleet_id {config.fleet_id!r}"
     )
-    credentials = Credentials(config.secret, layout)
+    credentials = Credentials(config.secret, layout, get_fleet_version=get_fleet_version)
     if config.tls:
         credentials.server_tls, client_context = build_tls_contexts(config.tls)
         credentials.client_contexts[_read_authorities(config.tls)] = client_context
@@ -201,9 +202,3 @@ def _convert_file_errors(tls: TlsSettings) -> Iterator[None]:
         yield
     except OSError as error:
         raise ConfigError(f"cannot load the TLS files of {tls}: {error}") from error
-
-
-def parse_protocol_version(layout: bytes) -> int | None:
-    """Return the version in a peer's `Credentials.layout`, which every release puts first."""
-    match = re.match(rb"protocol (\d{1,9}),", layout)
-    return int(match[1]) if match else None

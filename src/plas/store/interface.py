@@ -7,8 +7,17 @@ from typing import Any, Protocol
 import msgspec
 
 from plas.protocol.statistics import StoreStatus
+from plas.protocol.versions import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 
-SCHEMA_VERSION = 15
+
+def get_schema_version(protocol_version: int) -> int:
+    """Since protocol 5, each version has one migration."""
+    return protocol_version + 10
+
+
+SCHEMA_VERSION = get_schema_version(PROTOCOL_VERSION)
+MIN_SCHEMA_VERSION = get_schema_version(MIN_PROTOCOL_VERSION)
+"""The code of both back ends works on this schema too, which a store keeps until a finalization."""
 LOG_PAGE_BYTES = 8 << 20
 """A takeover reads the log in pages, each of which ends once it has this size."""
 MAX_PURGED_ROW_COUNT = 256
@@ -312,8 +321,8 @@ class Store(Protocol):
     async def read_pending_migration(self) -> PendingMigration | None:
         """Return None unless `open` would migrate existing data. This changes nothing."""
 
-    async def migrate(self, layout: Layout) -> None:
-        """Create, migrate or verify the schema."""
+    async def migrate(self, layout: Layout, schema_version: int = MIN_SCHEMA_VERSION) -> None:
+        """Create or verify the schema, and migrate it if it is below `schema_version`."""
 
     async def open(self, layout: Layout) -> None:
         """Like `migrate`, but also verify that the store accepts writes."""

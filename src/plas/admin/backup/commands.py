@@ -34,12 +34,15 @@ from plas.deploy.data_directory import (
     write_json,
 )
 from plas.deploy.member.context import MemberContext
+from plas.protocol.slots import SlotMap
+from plas.protocol.versions import PROTOCOL_VERSION
 from plas.runtime.config import ClusterConfig, ConfigError, load_config
 from plas.store.connect import POSTGRES_SCHEMES
 from plas.store.sqlite.recovery import record_restore
 from plas.store.sqlite.server import DATABASE_FILE_NAME
 
 MAX_COPY_COUNT = 3
+FLEET_VERSION_FILE = "fleet-version.json"
 
 logger = logging.getLogger(__name__)
 
@@ -49,8 +52,9 @@ def back_up_store(
 ) -> None:
     """Write a data directory for `plas store`. `member` is None for a SQLite store."""
     with create_atomically(backup_dir) as directory:
-        write_json(directory / CELL_FILE, _copy_store(config, cell, member, data_dir, directory))
-        write_manifest(directory)
+        copy = _copy_store(config, cell, member, data_dir, directory)
+        write_json(directory / CELL_FILE, copy)
+        _finish_backup(directory, copy.slot_map or config.build_initial_map())
 
 
 def back_up_cluster(data_dir: Path, backup_dir: Path) -> None:
@@ -77,7 +81,12 @@ def back_up_cluster(data_dir: Path, backup_dir: Path) -> None:
         write_json(directory / IDENTITY_FILE, replace(identity, cell_sizes=cell_sizes))
         for path in filter(Path.exists, (data_dir / CONFIG_FILE, data_dir / VERSION_FILE)):
             shutil.copy(path, directory)
-        write_manifest(directory)
+        _finish_backup(directory, slot_map)
+
+
+def _finish_backup(directory: Path, slot_map: SlotMap) -> None:
+    write_json(directory / FLEET_VERSION_FILE, slot_map.get_fleet_version())
+    write_manifest(directory)
 
 
 def restore_backup(backup_dir: Path, data_dir: Path, replaces_original: bool = False) -> None:
@@ -87,7 +96,14 @@ def restore_backup(backup_dir: Path, data_dir: Path, replaces_original: bool = F
     """
     with create_atomically(data_dir) as directory:
         copy_verified(backup_dir, directory)
-        (directory / CELL_FILE).unlink(missing_ok=True)
+        path = directory / FLEET_VERSION_FILE
+        if path.exists() and (version := read_json(path, int)) > PROTOCOL_VERSION:
+            raise ConfigError(
+                f"{backup_dir} has fleet version {version}, but this release supports versions up "
+                f"to {PROTOCOL_VERSION}; restore it with the release that has written it"
+            )
+        for name in (CELL_FILE, FLEET_VERSION_FILE):
+            (directory / name).unlink(missing_ok=True)
         if (directory / IDENTITY_FILE).exists():
             identity = read_json(directory / IDENTITY_FILE, Identity)
             _check_stores(identity, backup_dir)

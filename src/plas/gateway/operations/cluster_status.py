@@ -85,6 +85,11 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     slot_map: SlotMap | None
     """Tells the SDK the cell of each program. It is null until a resize."""
     is_resizing: bool
+    fleet_version: int
+    """The protocol version whose formats the fleet writes."""
+    node_versions: list[int]
+    """The highest ones of the gateways, engine hosts and shard owners. One above `fleet_version`
+    belongs to an upgrade that is not finalized."""
     cell_count: int
     shard_count: int
     """Of the cell that has the most."""
@@ -177,6 +182,8 @@ def build_cluster_status(
         grant_us=config.policy.grant_us,
         slot_map=hide_internal_addresses(slot_map) if has_changed else None,
         is_resizing=slot_map.resize is not None,
+        fleet_version=slot_map.get_fleet_version(),
+        node_versions=sorted({v for stats in answers for v in stats.load.node_versions}),
         cell_count=len(slot_map.cells),
         shard_count=max(cell.shard_count for cell in cells),
         cells=[CellStatus(cell.gateways, cell.shard_count) for cell in cells],

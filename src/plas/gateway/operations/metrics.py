@@ -138,6 +138,11 @@ def _list_cell_gauges(shards: list[ObservedShard]) -> list[tuple[str, str, int |
         ("desired_engines", "Engines that the cell's recent demand needs", desired_count),
         ("missing_engines", "Engines that should serve, and do not", missing_count),
     ]
+    if versions := [v for stats in list_answers(shards) for v in stats.load.node_versions]:
+        gauges += [
+            ("min_node_version", "Protocol version of the cell's oldest node", min(versions)),
+            ("max_node_version", "Protocol version of the cell's newest node", max(versions)),
+        ]
     if store := next((item.load.store for item in list_answers(shards) if item.load.store), None):
         for field, value in msgspec.structs.asdict(store).items():
             # Prometheus reserves the suffix `_count` for histograms.
@@ -174,6 +179,7 @@ class GatewayCollector(Collector):
             ("http_connections", "Open client connections", server.connection_count),
             ("http_unsent_bytes", "Responses that clients have not read", server.unsent_bytes),
             ("pending_requests", "Requests that await a scheduler", owners.pending_count),
+            ("fleet_version", "Protocol version in use", owners.slot_map.get_fleet_version()),
         ):
             yield GaugeMetricFamily(f"plas_{name}", description, value)
         yield CounterMetricFamily(

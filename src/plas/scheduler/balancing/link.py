@@ -46,8 +46,11 @@ class BalancerLink:
         list_candidates: Callable[[], list[Candidate]],
         build_report: Callable[[], LoadReport],
         on_reply: Callable[[BalancerReply], None],
+        get_fleet_version: Callable[[], int],
     ) -> None:
-        self._get_credentials = cache(partial(build_credentials, config))
+        self._get_credentials = cache(
+            partial(build_credentials, config, get_fleet_version=get_fleet_version)
+        )
         self._list_candidates = list_candidates
         self._build_report = build_report
         self._on_reply = on_reply

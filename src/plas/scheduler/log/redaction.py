@@ -10,6 +10,7 @@ from plas.protocol.slots import SlotMap
 from plas.scheduler.state.commits import encode_record
 from plas.scheduler.state.records import CallSummary, CommitRecord, ImportPosition, ProgramRecord
 from plas.store.interface import TOMBSTONE_STATUSES
+from plas.store.migrations.catalog import check_schema_version
 
 _ENCODED_NONE = msgspec.Raw(encode_record(None))
 _decode_commit_record = msgspec.msgpack.Decoder(CommitRecord[msgspec.Raw]).decode
@@ -31,6 +32,7 @@ class LogRedactor:
         read_status: Callable[[int, str], int | None],
         list_records: Callable[[], Iterable[tuple[int, int, bytes]]],
     ) -> None:
+        check_schema_version(layout["schema_version"])  # Encoding drops unknown fields.
         self._cell = layout["cell"]
         self._read_status = cache(read_status)
         body = layout.get("slot_map")  # Schema version 6 lacks the column.

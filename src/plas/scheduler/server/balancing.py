@@ -41,7 +41,13 @@ class BalancingDriver:
         stop_on_error: Callable[[], AbstractContextManager[None]],
         request_commit: Callable[[], None],
     ) -> None:
-        self.link = BalancerLink(config, self._list_candidates, self._build_report, self._receive)
+        self.link = BalancerLink(
+            config,
+            self._list_candidates,
+            self._build_report,
+            self._receive,
+            lambda: scheduler.slot_maps.current.get_fleet_version(),
+        )
         self._config = config
         self._cell = cell
         self._scheduler = scheduler

@@ -26,6 +26,7 @@ from plas.protocol.engines import Hello, Previews, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMap
 from plas.protocol.statistics import StoreStatus
+from plas.protocol.versions import PROTOCOL_VERSION
 from plas.protocol.wire import (
     Announcement,
     PeerRole,
@@ -450,6 +451,9 @@ class SchedulerServer:
         stats.load.missing_server_urls = self._host_registry.list_missing_servers()
         self._departures.update(self._peers.pings, self.scheduler_addresses, time.monotonic())
         stats.load.departed_nodes = self._departures.list_nodes()
+        nodes = set(self._peers.list_node_versions())
+        stats.load.node_versions = sorted({PROTOCOL_VERSION, *(version for _, version in nodes)})
+        stats.load.outdated_nodes = sorted(node for node in nodes if node[1] < PROTOCOL_VERSION)
         settings = self._config.cells[self._cell]
         stats.load.missing_node_counts = self._departures.count_missing_nodes(settings)
         return stats

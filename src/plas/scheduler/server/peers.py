@@ -18,6 +18,13 @@ logger = logging.getLogger(__name__)
 _NO_PING = Ping()
 
 
+def name_node(connection: rpc.Connection, ping: Ping) -> str:
+    if ping.host is not None:
+        return f"engine {ping.host.name}"
+    roles = {"remote": "gateway" if ping.is_gateway else "client", "engine_host": "engine"}
+    return f"{roles.get(ping.role, ping.role)} {connection.get_peer_host()}"
+
+
 class Peers:
     def __init__(self) -> None:
         self.ids: dict[rpc.Connection, int] = {}
@@ -66,6 +73,14 @@ class Peers:
             if ping.role == role and connection.silent_ticks <= RESPONSIVE_SILENT_TICKS
         }
         return len(node_ids)
+
+    def list_node_versions(self) -> list[tuple[str, int]]:
+        """Return the name and the highest protocol version of each peer that has sent a ping."""
+        return [
+            (name_node(connection, ping), connection.peer_versions.max_version)
+            for connection, ping in self.pings.items()
+            if connection.peer_versions
+        ]
 
     def hears_gateway(self, tick_s: float) -> bool:
         """Return whether a gateway of any cell is responsive. Other cells' gateways ping rarely."""

@@ -15,7 +15,8 @@ from plas.protocol.slots import (
     has_missed_change,
 )
 from plas.runtime.config import ClusterConfig, ConfigError
-from plas.store.interface import SlotMapRow, StoreUnavailableError
+from plas.store.connect import build_layout
+from plas.store.interface import SlotMapRow, StoreUnavailableError, get_schema_version
 from plas.store.rollback import RollbackDetector
 
 
@@ -62,6 +63,7 @@ class StoredSlotMap(SlotMapCache):
         self._has_loaded = False
         self._store = store
         self._cell = cell
+        self._layout = build_layout(config, cell)
         self._stored_body = b""
         self._earlier_offer = self.current
         """A map that reveals a cell which the recovery behind the current one has missed."""
@@ -86,7 +88,7 @@ class StoredSlotMap(SlotMapCache):
         offered, cell = self.offered, self._cell
         expects_data = offered.has_slots(cell) or cell in offered.min_map_versions
         if offered.version and not expects_data:
-            body = msgspec.msgpack.encode(offered)
+            body = await self._prepare_map(offered)
             await self._store.join_fleet(
                 SlotMapRow(offered.version, body, offered.get_shard_count(cell))
             )
@@ -126,10 +128,16 @@ class StoredSlotMap(SlotMapCache):
                     f"give up its programs with --lost-cell {cell}",
                 )
 
+    async def _prepare_map(self, offered: SlotMap) -> bytes:
+        """Return the body of `offered` once the store, which can be a new one, has its schema."""
+        if (version := offered.get_fleet_version()) > self.current.get_fleet_version():
+            await self._store.migrate(self._layout, get_schema_version(version))
+        return msgspec.msgpack.encode(offered)
+
     async def _exchange_map(self, offered: SlotMap) -> None:
         slot_map, body, known_version = self.current, self._stored_body, self.current.version
         if offered.version > slot_map.version:
-            slot_map, body = offered, msgspec.msgpack.encode(offered)
+            slot_map, body = offered, await self._prepare_map(offered)
         body = await self._store.exchange_slot_map(
             slot_map.version, body, slot_map.get_shard_count(self._cell), known_version
         )

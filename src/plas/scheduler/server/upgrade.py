@@ -1,4 +1,4 @@
-"""Delays a migration of the store until no node of another release is alive.
+"""Delays an offline migration of the store until no node of another release is alive.
 
 A migration cannot be undone, and it stops every earlier scheduler. A scheduler or
 `plas recover` starts one.
@@ -8,17 +8,15 @@ import asyncio
 import logging
 import time
 from collections.abc import Iterator
-from contextlib import closing, nullcontext
+from contextlib import closing, nullcontext, suppress
 from itertools import starmap
 
-import msgspec
-
 from plas.protocol import rpc
-from plas.protocol.base import PROTOCOL_VERSION
+from plas.protocol.versions import MIN_PROTOCOL_VERSION, Versions
 from plas.protocol.wire import ToScheduler
 from plas.runtime.config import ClusterConfig, ConfigError
-from plas.runtime.ports import join_address
-from plas.runtime.security import build_credentials, parse_protocol_version
+from plas.runtime.probes import SilentNodeError, fetch_versions, iterate_servers
+from plas.runtime.security import build_credentials
 from plas.store.interface import PendingMigration, Store
 
 POLL_INTERVAL_S = 0.5
@@ -26,8 +24,6 @@ OBSERVATION_S = 3.0
 """Each release sends a heartbeat, or repeats a rejected connection, twice in this time or more."""
 RESTART_ALLOWANCE_S = 10.0
 """The silence that is required once a node has been seen, which may only be restarting."""
-PROBE_TIMEOUT_S = 2.0
-"""Above the timeout of a TCP connection, and below that of a handshake."""
 
 logger = logging.getLogger(__name__)
 
@@ -67,10 +63,7 @@ class MigrationGuard:
 
     async def _listen(self, address: str) -> asyncio.Server:
         def check_peer(connection: rpc.Connection) -> None:
-            assert connection.handshake_error is not None
-            self._check_version(
-                f"a node on {connection.get_peer_host()}", connection.handshake_error
-            )
+            self._check_version(f"a node on {connection.get_peer_host()}", connection.peer_versions)
 
         try:
             return await rpc.serve(
@@ -79,6 +72,7 @@ class MigrationGuard:
                 ToScheduler,
                 on_messages=lambda connection, _messages: connection.close(),
                 on_close=lambda _connection: None,
+                on_open=check_peer,
                 on_rejection=check_peer,
             )
         except OSError as error:
@@ -95,28 +89,20 @@ class MigrationGuard:
         """Use only the configuration. The addresses in a copied store belong to another fleet."""
         for cell, settings in enumerate(self._config.cells):
             credentials = build_credentials(self._config, cell)
-            for address in settings.schedulers:
+            for _, address in iterate_servers(settings):
                 yield address, credentials
-            for member in settings.store_members:
-                yield join_address(member.host, member.status_port), credentials
 
     async def _probe_server(self, address: str, credentials: rpc.Credentials) -> None:
-        try:
-            async with asyncio.timeout(PROBE_TIMEOUT_S) as timeout:
-                connection = await rpc.connect(
-                    address, credentials, msgspec.Raw, lambda *_: None, lambda _: None
-                )
-            connection.close()
-        except rpc.HandshakeError as error:
-            self._check_version(f"the node at {address}", error)
-        except OSError:
-            if timeout.expired():
+        with suppress(OSError):
+            try:
+                versions = await fetch_versions(address, credentials)
+                self._check_version(f"the node at {address}", versions)
+            except SilentNodeError:
                 self._postpone(f"the node at {address} accepts connections but states no version")
 
-    def _check_version(self, node: str, error: rpc.HandshakeError) -> None:
-        version = parse_protocol_version(error.peer_layout)
-        if version not in (None, PROTOCOL_VERSION):
-            self._postpone(f"{node} has protocol version {version}, not {PROTOCOL_VERSION}")
+    def _check_version(self, node: str, versions: Versions | None) -> None:
+        if versions is not None and versions.min_version < MIN_PROTOCOL_VERSION:
+            self._postpone(f"{node} has {versions.describe_range()}")
 
     def _postpone(self, reason: str) -> None:
         self._deadline = time.monotonic() + RESTART_ALLOWANCE_S

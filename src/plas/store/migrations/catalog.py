@@ -11,20 +11,27 @@ FIRST_SCHEMA_VERSION = 6
 
 
 def list_migrations(
-    back_end: Literal["sqlite", "postgres"], stored_version: int | None
+    back_end: Literal["sqlite", "postgres"],
+    stored_version: int | None,
+    target_version: int = SCHEMA_VERSION,
 ) -> list[tuple[int, str]]:
-    """Return the version and script of each migration after `stored_version`, in order.
+    """Return the version and script of each migration after `stored_version`, up to the target.
 
     `stored_version` is None for a new store.
     """
-    if stored_version is not None and not FIRST_SCHEMA_VERSION <= stored_version <= SCHEMA_VERSION:
-        raise StorePermanentError(
-            f"the store has schema version {stored_version}, but this release of plas supports "
-            f"versions {FIRST_SCHEMA_VERSION} to {SCHEMA_VERSION}"
-        )
+    check_schema_version(stored_version or target_version)
+    check_schema_version(target_version, "the fleet")
     paths = files("plas.store.migrations").joinpath(back_end).iterdir()
     migrations = sorted((int(path.name[:4]), path.read_text()) for path in paths)
-    return [migration for migration in migrations if migration[0] > (stored_version or 0)]
+    return [item for item in migrations if (stored_version or 0) < item[0] <= target_version]
+
+
+def check_schema_version(version: int, subject: str = "the store") -> None:
+    if not FIRST_SCHEMA_VERSION <= version <= SCHEMA_VERSION:
+        raise StorePermanentError(
+            f"{subject} has schema version {version}, but this release of plas supports versions "
+            f"{FIRST_SCHEMA_VERSION} to {SCHEMA_VERSION}; use the release that has written it"
+        )
 
 
 def check_layout(stored_layout: Layout, expected_layout: Layout) -> None:

@@ -17,6 +17,7 @@ from plas.store.interface import (
     LOG_PAGE_BYTES,
     MAX_PURGED_ROW_COUNT,
     MAX_READ_BYTES,
+    MIN_SCHEMA_VERSION,
     Acquisition,
     Batch,
     CommitStatus,
@@ -120,12 +121,12 @@ class PostgresStore:
         async with self._pool.use_connection() as connection:
             return await read_pending_migration(connection)
 
-    async def migrate(self, layout: Layout) -> None:
+    async def migrate(self, layout: Layout, schema_version: int = MIN_SCHEMA_VERSION) -> None:
         self._layout = layout
         # The duration of a migration grows with the store.
         async with self._pool.use_connection(timeout_s=None) as connection:
             await check_server(connection)
-            await migrate_schema(connection, self._schema, layout)
+            await migrate_schema(connection, self._schema, layout, schema_version)
             if risk := await connection.fetchval("SELECT find_durability_risk()"):
                 raise StorePermanentError(f"cannot use this PostgreSQL server: {risk}")
 

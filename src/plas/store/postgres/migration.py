@@ -7,7 +7,7 @@ from typing import Any
 import asyncpg
 
 from plas.store.interface import (
-    SCHEMA_VERSION,
+    MIN_SCHEMA_VERSION,
     Layout,
     Membership,
     PendingMigration,
@@ -82,7 +82,7 @@ async def read_pending_migration(connection: asyncpg.Connection) -> PendingMigra
     if not await connection.fetchval(_HAS_LAYOUT_QUERY):
         return None
     stored_version = await connection.fetchval("SELECT schema_version FROM layout")
-    if stored_version >= SCHEMA_VERSION:
+    if stored_version >= MIN_SCHEMA_VERSION:
         return None
     rows = await connection.fetch("SELECT name, heartbeat_count FROM schedulers")
     return PendingMigration(stored_version, {row[0]: row[1] for row in rows})
@@ -106,14 +106,19 @@ async def read_state(connection: asyncpg.Connection) -> StoreState:
     )
 
 
-async def migrate_schema(connection: asyncpg.Connection, schema: str, layout: Layout) -> None:
+async def migrate_schema(
+    connection: asyncpg.Connection,
+    schema: str,
+    layout: Layout,
+    target_version: int = MIN_SCHEMA_VERSION,
+) -> None:
     """Run each missing migration of `schema`, which is the connection's `search_path`."""
     stored_version = None
     if await connection.fetchval(_HAS_LAYOUT_QUERY):
         query = "SELECT schema_version, cell, cell_count, shard_count FROM layout"
         [(stored_version, *stored_layout)] = await connection.fetch(query)
         check_layout(Layout(*stored_layout), layout)
-    for version, script in list_migrations("postgres", stored_version):
+    for version, script in list_migrations("postgres", stored_version, target_version):
         if version in BACKFILLS:
             await BACKFILLS[version](connection, layout)
         # A script is one message and one transaction, so a paused client holds no lock.
@@ -131,7 +136,7 @@ def _build_transaction(schema: str, layout: Layout, version: int, script: str) -
                 VALUES ({version}, {layout.cell}, {layout.cell_count}, {layout.shard_count});
             INSERT INTO shards (shard) SELECT generate_series(0, {layout.shard_count - 1});
             INSERT INTO archive_positions (shard) SELECT shard FROM shards;"""
-    if version == SCHEMA_VERSION:
+    if version >= MIN_SCHEMA_VERSION:
         for name in (
             "procedures.sql",
             "integrity.sql",

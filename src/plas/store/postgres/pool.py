@@ -13,7 +13,12 @@ import asyncpg
 from asyncpg.connect_utils import SessionAttribute
 
 from plas.runtime.config import ConfigError
-from plas.store.interface import SCHEMA_VERSION, StorePermanentError, StoreUnavailableError
+from plas.store.interface import (
+    MIN_SCHEMA_VERSION,
+    SCHEMA_VERSION,
+    StorePermanentError,
+    StoreUnavailableError,
+)
 from plas.store.postgres.standby_positions import StandbyPositions
 
 POLL_INTERVAL_S = 0.1
@@ -52,6 +57,7 @@ _CONFIGURATION_ERRORS = (
     ValueError,  # A malformed URL, or a certificate that fails verification.
 )
 _SESSION_SETTINGS = {
+    "plas.min_schema_version": str(MIN_SCHEMA_VERSION),
     "plas.schema_version": str(SCHEMA_VERSION),
     "client_min_messages": "warning",
     "default_transaction_isolation": "read committed",

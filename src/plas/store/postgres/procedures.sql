@@ -45,9 +45,12 @@ DECLARE
 BEGIN
     PERFORM check_fleet();
     SELECT schema_version, stop_reason, is_held, restored_at_ms INTO STRICT stored FROM layout;
-    IF stored.schema_version::text IS DISTINCT FROM current_setting('plas.schema_version', true)
+    IF (stored.schema_version <= nullif(current_setting('plas.schema_version', true), '')::integer)
+        IS NOT TRUE
     THEN
         RAISE 'the store has schema version %; upgrade this scheduler', stored.schema_version;
+    ELSIF stored.schema_version < current_setting('plas.min_schema_version', true)::integer THEN
+        RAISE 'the store has schema version %; finalize the previous upgrade', stored.schema_version;
     -- `plas restore` starts no server, so it records its time as a setting of the data directory.
     ELSIF stored.is_held
         OR nullif(current_setting('plas.restored_at_ms', true), '')::bigint > stored.restored_at_ms

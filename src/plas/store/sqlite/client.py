@@ -8,6 +8,7 @@ from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.statistics import StoreStatus
 from plas.protocol.wire import Ping
 from plas.store.interface import (
+    MIN_SCHEMA_VERSION,
     SCHEMA_VERSION,
     Acquisition,
     Batch,
@@ -73,8 +74,8 @@ class SqliteClient:
     async def read_pending_migration(self) -> PendingMigration | None:
         return (await self._call_at_start(ReadPendingMigration())).pending_migration
 
-    async def migrate(self, layout: Layout) -> None:
-        await self._call_at_start(Migrate(layout))
+    async def migrate(self, layout: Layout, schema_version: int = MIN_SCHEMA_VERSION) -> None:
+        await self._call_at_start(Migrate(layout, schema_version))
 
     async def open(self, layout: Layout) -> None:
         await self._call_at_start(Open(layout))
@@ -193,7 +194,9 @@ class _Channel:
         request_id = next(self._request_ids)
         future = self._replies[request_id] = asyncio.Future[Success | Failure]()
         try:
-            connection.send_now([Request(request_id, operation, SCHEMA_VERSION)])
+            connection.send_now(
+                [Request(request_id, operation, SCHEMA_VERSION, MIN_SCHEMA_VERSION)]
+            )
             reply = await future
         finally:
             del self._replies[request_id]

@@ -16,7 +16,7 @@ from plas.store.interface import (
     KEY_COLUMNS,
     LOG_PAGE_BYTES,
     MAX_PURGED_ROW_COUNT,
-    SCHEMA_VERSION,
+    MIN_SCHEMA_VERSION,
     Acquisition,
     Batch,
     CommitStatus,
@@ -98,6 +98,8 @@ class SqliteDatabase:
     """
 
     def __init__(self, path: Path | str = ":memory:", clock: Callable[[], float] = time.time):
+        self.schema_version = MIN_SCHEMA_VERSION
+        """That of the last `open`."""
         self._clock = clock
         with _translate_errors():
             self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
@@ -124,12 +126,12 @@ class SqliteDatabase:
     def read_pending_migration(self, layout: Layout) -> PendingMigration | None:
         """It has no heartbeats, because the server accepts only schedulers of its own version."""
         with _translate_errors():
-            version = read_schema_version(self._connection, layout) or SCHEMA_VERSION
-        return PendingMigration(version, {}) if version < SCHEMA_VERSION else None
+            version = read_schema_version(self._connection, layout) or MIN_SCHEMA_VERSION
+        return PendingMigration(version, {}) if version < MIN_SCHEMA_VERSION else None
 
-    def open(self, layout: Layout) -> None:
+    def open(self, layout: Layout, schema_version: int = MIN_SCHEMA_VERSION) -> None:
         with _translate_errors():
-            migrate_database(self._connection, layout)
+            self.schema_version = migrate_database(self._connection, layout, schema_version)
             create_shard_triggers(self._connection)
 
     def check_writable(self) -> None:

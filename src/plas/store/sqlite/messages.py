@@ -25,6 +25,7 @@ class ReadPendingMigration(Message):
 
 class Migrate(Message):
     layout: Layout
+    schema_version: int
 
 
 class Open(Message):
@@ -147,6 +148,8 @@ class Request(Message):
     request_id: int
     operation: Operation
     schema_version: int
+    min_schema_version: int
+    """With `schema_version`, the range that the client supports."""
 
 
 class Success(Message):

@@ -2,7 +2,7 @@
 
 import sqlite3
 
-from plas.store.interface import Layout, ProgramStatus
+from plas.store.interface import MIN_SCHEMA_VERSION, Layout, ProgramStatus
 from plas.store.migrations.call_index import EMPTY_IMPORT_STATE, PAGE_ROW_COUNT, index_programs
 from plas.store.migrations.catalog import (
     FIRST_SCHEMA_VERSION,
@@ -57,10 +57,16 @@ BACKFILLS = {11: fill_call_index, 13: fill_checksums}
 """Idempotent steps that need Python. Each runs before the migration with its version."""
 
 
-def migrate_database(connection: sqlite3.Connection, layout: Layout) -> None:
-    """Run each missing migration in its own transaction. None may be open if one is missing."""
+def migrate_database(
+    connection: sqlite3.Connection, layout: Layout, target_version: int = MIN_SCHEMA_VERSION
+) -> int:
+    """Run each missing migration in its own transaction, and return the schema version.
+
+    No transaction may be open if a migration is missing.
+    """
     register_checksum_function(connection)
-    for version, script in list_migrations("sqlite", read_schema_version(connection, layout)):
+    stored_version = read_schema_version(connection, layout)
+    for version, script in list_migrations("sqlite", stored_version, target_version):
         if version in BACKFILLS:
             BACKFILLS[version](connection)
         if version == FIRST_SCHEMA_VERSION:
@@ -78,3 +84,4 @@ def migrate_database(connection: sqlite3.Connection, layout: Layout) -> None:
                 f"""BEGIN; {script}
                 UPDATE layout SET schema_version = {version};"""
             )
+    return max(stored_version or 0, target_version)

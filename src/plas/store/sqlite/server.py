@@ -13,7 +13,6 @@ from plas.protocol import rpc
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.wire import Ping
 from plas.store.interface import (
-    SCHEMA_VERSION,
     Layout,
     Lookup,
     ReadProgram,
@@ -33,6 +32,7 @@ from plas.store.sqlite.messages import (
     LookUpKeys,
     Migrate,
     Open,
+    Operation,
     PurgeLog,
     RaiseEpoch,
     RaiseEpochs,
@@ -145,9 +145,8 @@ class SqliteServer:
 
     def _write_group(self, requests: list[Request]) -> list[WriteResult]:
         try:
-            if self._pending_migration is not None and any(map(_needs_current_schema, requests)):
-                self._writer.open(self._layout)
-                self._pending_migration = None
+            for request in filter(self._is_supported, requests):
+                self._migrate_schema(request.operation)
             with self._writer.transaction():
                 return [self._write(request) for request in requests]
         except StoreUnavailableError as error:
@@ -159,12 +158,24 @@ class SqliteServer:
             # Only the scheduler whose request is at fault must stop.
             return [self._write_group([request])[0] for request in requests]
 
+    def _is_supported(self, request: Request) -> bool:
+        return request.min_schema_version <= self._writer.schema_version <= request.schema_version
+
+    def _migrate_schema(self, operation: Operation) -> None:
+        """Run the migrations that `operation` needs, which cannot share its transaction."""
+        if self._pending_migration and not isinstance(operation, ReadPendingMigration | ReadState):
+            self._writer.open(self._layout)
+            self._pending_migration = None
+        if type(operation) is Migrate and operation.schema_version > self._writer.schema_version:
+            self._writer.open(self._layout, operation.schema_version)
+
     def _write(self, request: Request) -> WriteResult:
         request_id, writer = request.request_id, self._writer
-        if request.schema_version != SCHEMA_VERSION:
+        if not self._is_supported(request):
             raise StorePermanentError(
-                f"the store has schema version {SCHEMA_VERSION}, but the scheduler has version "
-                f"{request.schema_version}; run the same release of plas on both"
+                f"the store has schema version {writer.schema_version}, but this node supports "
+                f"versions {request.min_schema_version} to {request.schema_version}; run the "
+                "fleet's release of plas"
             )
         if not isinstance(request.operation, _UNCHECKED_OPERATIONS):
             try:
@@ -240,12 +251,6 @@ class SqliteServer:
 
 def _look_up_keys(request_id: int, lookup: Lookup, reader: SqliteDatabase) -> Success:
     return Success(request_id, are_keys_absent=reader.are_keys_absent(lookup))
-
-
-def _needs_current_schema(request: Request) -> bool:
-    return request.schema_version == SCHEMA_VERSION and not isinstance(
-        request.operation, ReadPendingMigration | ReadState
-    )
 
 
 @asynccontextmanager
