@@ -5,6 +5,7 @@ import itertools
 import json
 import random
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import aiohttp
@@ -29,6 +30,7 @@ async def run_load(
     worker_count: int,
     burst_size: int,
     seed: int,
+    is_stopped: Callable[[], bool] = bool,
 ) -> None:
     """Both tenants use every program ID with the same prompts, so any leak between them shows."""
     deadline = time.monotonic() + duration_s
@@ -40,7 +42,7 @@ async def run_load(
         return Program(recorder, tenant, program_id, f"{seed}/{program_id}")
 
     async def run_worker(tenant: str) -> None:
-        while time.monotonic() < deadline:
+        while time.monotonic() < deadline and not is_stopped():
             number = next(numbers[tenant])
             await BEHAVIOURS[number % len(BEHAVIOURS)](create_program(tenant, f"s{seed}-{number}"))
             await asyncio.sleep(random.uniform(0, 1))
@@ -62,7 +64,7 @@ async def run_load(
         with (directory / "exchanges.jsonl").open("w") as output:
             recorder = Recorder(session, urls, output)
             workers = [run_worker(t) for t in API_KEYS for _ in range(worker_count // 2)]
-            bursts = map(run_burst, range(int(duration_s / BURST_INTERVAL_S)))
+            bursts = map(run_burst, range(int(duration_s / BURST_INTERVAL_S) if burst_size else 0))
             try:
                 await asyncio.wait_for(
                     asyncio.gather(*workers, *bursts), duration_s + DRAIN_TIMEOUT_S

@@ -1,0 +1,85 @@
+"""Under load, a fleet goes to the next release, back, forward again, and is finalized."""
+
+import asyncio
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from plas.protocol.versions import PROTOCOL_VERSION
+from plas.scheduler.state.records import CommitRecord, ShardRecord
+from plas.store.interface import SCHEMA_VERSION
+from tests.acceptance import recorder
+from tests.acceptance.evidence import read_json_lines
+from tests.acceptance.load import run_load
+from tests.acceptance.verdict import check_run
+from tests.engine.helpers import TIMEOUT_S, wait_until
+from tests.upgrades.fleet import CURRENT_RELEASE, MixedFleet
+from tests.upgrades.next_release import NEXT_SCHEMA_VERSION, NEXT_VERSION
+
+WORKER_COUNT = 8
+MAX_DURATION_S = 600
+SHARD_RECORD_INDEX = CommitRecord.__struct_fields__.index("shard")
+FIELD_COUNT = len(ShardRecord.__struct_fields__)
+
+
+def read_new_formats(fleet, cell):
+    """Return the schema version, and whether the new column and the new field are in use."""
+    layout, records = fleet.read_store(cell)
+    shard_records = filter(None, (record[SHARD_RECORD_INDEX] for record in records))
+    has_field = any(any(record[FIELD_COUNT:]) for record in shard_records)
+    return layout["schema_version"], bool(layout.get("report_count")), has_field
+
+
+def roll_and_finalize(fleet, next_release):
+    steps, cells = fleet.list_steps(), range(len(fleet.config.cells))
+    # The clients of a role are upgraded after it, and then before it.
+    for release, ordered_steps, version in (
+        (next_release, steps, NEXT_VERSION),
+        (CURRENT_RELEASE, steps, PROTOCOL_VERSION),
+        (next_release, steps[::-1], NEXT_VERSION),
+    ):
+        for nodes in ordered_steps:
+            fleet.restart_nodes(nodes, release)
+        assert fleet.fetch_versions() == (PROTOCOL_VERSION, [version])
+        assert {read_new_formats(fleet, cell) for cell in cells} == {(SCHEMA_VERSION, False, False)}
+    result = fleet.run_command(next_release, "upgrade", "--finalize")
+    assert result.returncode == 0, result.stderr
+    expected = {(NEXT_SCHEMA_VERSION, True, True)}
+    wait_until(lambda: {read_new_formats(fleet, cell) for cell in cells} == expected)
+    fleet.restart_nodes(fleet.select_nodes("scheduler")[::2], next_release)  # It replays them.
+    assert fleet.fetch_versions() == (NEXT_VERSION, [NEXT_VERSION])
+
+
+def has_failed(exchange):
+    """The load cuts some of its streams on purpose."""
+    is_stream = exchange["request"].get("stream") and not exchange["request"]["disconnects"]
+    return (
+        exchange["status"] in (recorder.NO_RESPONSE, 429)
+        or exchange["status"] >= 500
+        or exchange["body"].get("status") == "failed"
+        or (is_stream and exchange["body"].get("ending") != "final")
+    )
+
+
+@pytest.mark.parametrize("store_kinds", [["sqlite", "sqlite"], ["members", "external"]], ids=min)
+def test_upgrade_and_rollback_fail_no_request(tmp_path, next_release, store_kinds, monkeypatch):
+    for name in ("RESPONSE_TIMEOUT_S", "STREAM_READ_TIMEOUT_S"):
+        monkeypatch.setattr(recorder, name, TIMEOUT_S)
+    stop = threading.Event()
+    with MixedFleet(tmp_path, store_kinds, replica_count=2) as fleet, ThreadPoolExecutor() as pool:
+        fleet.configure(shard_count=2, time_scale=10)
+        fleet.start()
+        load = run_load(fleet.urls, tmp_path, MAX_DURATION_S, WORKER_COUNT, 0, 1, stop.is_set)
+        future = pool.submit(asyncio.run, load)
+        try:
+            roll_and_finalize(fleet, next_release)
+        finally:
+            stop.set()
+        future.result()
+    exchanges = list(read_json_lines(tmp_path / "exchanges.jsonl"))
+    assert list(filter(has_failed, exchanges)) == []
+    assert any(exchange["request"].get("stream") for exchange in exchanges)
+    (tmp_path / "faults.jsonl").touch()  # Without a fault, no call may run twice.
+    assert check_run(tmp_path, tmp_path / "ledger")
+    assert [n.name for n in fleet.nodes if "Traceback" in fleet.get_log_path(n).read_text()] == []
