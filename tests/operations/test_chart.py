@@ -126,6 +126,16 @@ def test_upgrade_adds_a_cell_and_neither_initializes_nor_restarts_anything():
     assert len(workloads) == 4 and all(item in upgraded for item in workloads)
 
 
+def test_only_the_named_tag_is_finalized():
+    def list_finalize_options(tag):
+        objects = render_objects({"image": {"tag": tag}, "finalizeTag": "0.6.0"}, "--is-upgrade")
+        jobs = select_objects(objects, "Job").values()
+        return [vars(parse_arguments(job)).get("finalize") for job in jobs]
+
+    assert list_finalize_options("0.7.0") == [None]
+    assert list_finalize_options("0.6.0") == [None, True]
+
+
 @pytest.mark.parametrize(
     ("values", "message"),
     [

@@ -19,7 +19,7 @@ from plas.store.postgres.compression import decompress_value
 from plas.store.postgres.replication import CLIENT_ROLE, build_client_url, derive_credential
 from plas.store.sqlite.server import DATABASE_FILE_NAME
 from tests.acceptance.recorder import API_KEYS
-from tests.engine.helpers import TIMEOUT_S, wait_until
+from tests.engine.helpers import wait_until
 from tests.operations.helpers import PLAS, get_status, run_plas
 from tests.store.postgres_server import PostgresServer
 from tests.store.servers import HOST, write_config
@@ -36,6 +36,8 @@ class Node:
     cell: int
     name: str
     arguments: list[object]
+    replica: int = 0
+    """Nodes of one role with different values must not be down together."""
     process: subprocess.Popen | None = None
     url: str = ""
 
@@ -58,13 +60,16 @@ class MixedFleet(ExitStack):
         self._ports = self.enter_context(PortReservations())
         settings |= {
             "secret": "test secret",
+            "initial_cell_count": len(self._store_kinds),
             "auth": {
                 "api_keys": {key: tenant for tenant, key in API_KEYS.items()},
                 "operator_keys": [OPERATOR_KEY],
             },
             "postgres_parameters": {"shared_buffers": "32MB", "wal_buffers": "1MB"},
         }
-        self.config = msgspec.convert(settings | {"cells": [{}]}, ClusterConfig)
+        self.config = msgspec.convert(
+            settings | {"cells": [{}] * len(self._store_kinds)}, ClusterConfig
+        )
         self.config = msgspec.structs.replace(self.config, cells=[])
         for kind in self._store_kinds:
             self.add_cell(kind)
@@ -73,15 +78,15 @@ class MixedFleet(ExitStack):
         cell, nodes = len(self.config.cells), []
         names = [f"{cell}-{index}" for index in range(self._replica_count)]
         store, members = self._add_store(store_kind, cell, nodes)
-        schedulers = [self._allocate_address() for _ in names]
-        for name, address in zip(names, schedulers, strict=True):
-            nodes.append(Node("scheduler", cell, f"scheduler-{name}", ["--listen", address]))
+        schedulers = [self.allocate_address() for _ in names]
+        for index, (name, address) in enumerate(zip(names, schedulers, strict=True)):
+            nodes.append(Node("scheduler", cell, f"scheduler-{name}", ["--listen", address], index))
         for index, name in enumerate(f"engine-{name}" for name in names):
             options = ["--name", name, "--ledger-dir", self.directory / "ledger"]
             options += ["--engines", ENGINES_PER_HOST, "--first-engine-index", index]
-            nodes.append(Node("engine", cell, name, options))
-        address = self._allocate_address()
-        nodes.append(Node("gateway", cell, f"gateway-{cell}", ["--listen", address]))
+            nodes.append(Node("engine", cell, name, options, index))
+        address = self.allocate_address()
+        nodes.append(Node("gateway", cell, f"gateway-{cell}", ["--listen", address], cell))
         nodes[-1].url = f"http://{address}"
         self.config.cells.append(
             CellSettings(store=store, schedulers=schedulers, store_members=members)
@@ -106,26 +111,29 @@ class MixedFleet(ExitStack):
         self.callback(node.process.kill)
         return node.process
 
-    def stop_nodes(self, nodes: list[Node]) -> None:
+    def stop_nodes(self, nodes: list[Node], on_exit=lambda _node: None) -> None:
         if urls := {node.url for node in nodes}.intersection(self.urls):
             self.urls[:] = set(self.urls) - urls
             time.sleep(1)  # Like the chart's `preStop`, this lets the last requests arrive.
-        for node in nodes:
+        stopping = list(nodes)
+        for node in stopping:
             node.process.terminate()
-        assert [node.process.wait(TIMEOUT_S) for node in nodes] == [0] * len(nodes)
+        while stopping:
+            [node, *_] = wait_until(lambda: [n for n in stopping if n.process.poll() is not None])
+            assert node.process.returncode == 0, node.name
+            stopping.remove(node)
+            on_exit(node)
 
     def restart_nodes(self, nodes: list[Node], release) -> None:
-        self.stop_nodes(nodes)
-        for node in nodes:
-            self.start_node(node, release)
+        self.stop_nodes(nodes, lambda node: self.start_node(node, release))
         self.wait_until_healthy()
 
-    def list_steps(self) -> list[list[Node]]:
-        """Return the nodes that restart together: one of each cell, or a single gateway."""
+    def list_steps(self, has_parallel_roles: bool) -> list[list[Node]]:
+        """Return the nodes that restart together: one replica of a role, or of every role."""
         steps: dict[object, list[Node]] = {}
         for node in self.nodes:
-            key = node.name if node.url else node.name.replace(f"-{node.cell}", "", 1)
-            steps.setdefault(key, []).append(node)
+            role = None if has_parallel_roles else node.name.partition("-")[0]
+            steps.setdefault((role, node.replica), []).append(node)
         return list(steps.values())
 
     def wait_until_healthy(self) -> None:
@@ -156,8 +164,11 @@ class MixedFleet(ExitStack):
         options = f"--config={self.config_path}", *arguments
         return run_plas(command, *options, env=build_environment(release))
 
+    def fetch_status(self) -> dict[str, object]:
+        return get_status(self.urls[0], OPERATOR_KEY)
+
     def fetch_versions(self) -> tuple[int, list[int]]:
-        status = get_status(self.urls[0], OPERATOR_KEY)
+        status = self.fetch_status()
         return status["fleet_version"], status["node_versions"]
 
     def get_log_path(self, node: Node) -> Path:
@@ -190,15 +201,15 @@ class MixedFleet(ExitStack):
         if kind == "sqlite":
             name = f"store-{cell}"
             nodes.append(Node("store", cell, name, ["--data-dir", self.directory / name]))
-            return f"sqlite://{self._allocate_address()}", []
+            return f"sqlite://{self.allocate_address()}", []
         fields = [f for f in StoreMemberSettings.__struct_fields__ if f.endswith("_port")]
         members = []
         for name in (f"store-{cell}-{index}" for index in range(3)):
             ports = {field: self._ports.allocate_port(HOST) for field in fields}
             members.append(StoreMemberSettings(name=name, host=HOST, **ports))
             options = ["--data-dir", self.directory / name, "--member", name]
-            nodes.append(Node("store", cell, name, options))
+            nodes.append(Node("store", cell, name, options, len(members) - 1))
         return "postgres", members
 
-    def _allocate_address(self) -> str:
+    def allocate_address(self) -> str:
         return f"{HOST}:{self._ports.allocate_port(HOST)}"

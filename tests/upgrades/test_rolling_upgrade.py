@@ -32,11 +32,11 @@ def read_new_formats(fleet, cell):
 
 
 def roll_and_finalize(fleet, next_release):
-    steps, cells = fleet.list_steps(), range(len(fleet.config.cells))
-    # The clients of a role are upgraded after it, and then before it.
+    steps, cells = fleet.list_steps(has_parallel_roles=False), range(len(fleet.config.cells))
+    # Stores are upgraded first, and then last. The rollback restarts all roles at once, like Helm.
     for release, ordered_steps, version in (
         (next_release, steps, NEXT_VERSION),
-        (CURRENT_RELEASE, steps, PROTOCOL_VERSION),
+        (CURRENT_RELEASE, fleet.list_steps(has_parallel_roles=True), PROTOCOL_VERSION),
         (next_release, steps[::-1], NEXT_VERSION),
     ):
         for nodes in ordered_steps:

@@ -74,6 +74,8 @@ persistence:
 
 # `plas init` runs at the installation. Set this for one upgrade if it has not succeeded then.
 initialize: false
+# If this is the image's tag, a Job runs `plas upgrade --finalize`, after which there is no rollback.
+finalizeTag: ""
 
 clusterDomain: cluster.local
 nodeSelector: {}

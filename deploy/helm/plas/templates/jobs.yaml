@@ -6,6 +6,9 @@
 {{- if or .Release.IsUpgrade (gt (mul .Values.cellCount .Values.shardsPerCell) 1) }}
 {{- $commands = append $commands "resize" }}
 {{- end }}
+{{- if eq (toString .Values.finalizeTag) (default .Chart.AppVersion .Values.image.tag | toString) }}
+{{- $commands = append $commands "upgrade" }}
+{{- end }}
 {{- range $commands }}
 {{- $context := dict "root" $ "role" . }}
 {{- $podSpec := include "plas.podSpec" $context }}
@@ -23,5 +26,5 @@ spec:
     spec:
       restartPolicy: OnFailure
       {{- $podSpec | nindent 6 }}
-          args: [{{ . }}, --config=/etc/plas/fleet.toml]
+          args: [{{ . }}, --config=/etc/plas/fleet.toml{{ if eq . "upgrade" }}, --finalize, --timeout-s=600{{ end }}]
 {{- end }}

@@ -54,7 +54,7 @@ def back_up_store(
     with create_atomically(backup_dir) as directory:
         copy = _copy_store(config, cell, member, data_dir, directory)
         write_json(directory / CELL_FILE, copy)
-        _finish_backup(directory, copy.slot_map or config.build_initial_map())
+        _finish_backup(directory, copy.slot_map)
 
 
 def back_up_cluster(data_dir: Path, backup_dir: Path) -> None:
@@ -84,8 +84,8 @@ def back_up_cluster(data_dir: Path, backup_dir: Path) -> None:
         _finish_backup(directory, slot_map)
 
 
-def _finish_backup(directory: Path, slot_map: SlotMap) -> None:
-    write_json(directory / FLEET_VERSION_FILE, slot_map.get_fleet_version())
+def _finish_backup(directory: Path, slot_map: SlotMap | None) -> None:
+    write_json(directory / FLEET_VERSION_FILE, slot_map.fleet_version if slot_map else 0)
     write_manifest(directory)
 
 
