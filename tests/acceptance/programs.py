@@ -7,6 +7,8 @@ from typing import Any
 from tests.acceptance.recorder import Exchange, Recorder, extract_text
 
 WAIT_S = 5
+NATIVE_FIELDS: dict[str, Any] = {}
+"""Added to each native call. A fleet with several models needs `model`."""
 COMPATIBLE_PATHS = {
     "chat": "/v1/chat/completions",
     "responses": "/v1/responses",
@@ -45,6 +47,7 @@ class Program:
         new_tokens = new_tokens or self.rng.choice([10, 300, 1000, 4000])
         output_tokens = output_tokens or self.choose_output_tokens()
         body = {
+            **NATIVE_FIELDS,
             "messages": [self.build_message(new_tokens)],
             "parent": parent,
             "depends_on": list(depends_on),

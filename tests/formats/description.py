@@ -13,6 +13,7 @@ import msgspec
 from msgspec import inspect
 
 import plas
+from plas.deploy.data_directory import DIRECTORY_MIGRATIONS
 
 SOURCE_DIRECTORY = Path(plas.__file__).parent
 UNIONS = (
@@ -43,6 +44,7 @@ LOCAL_MODULES = ("plas.gateway.http.connection", "plas.scheduler.state.trace_rec
 def describe_formats() -> dict[str, str]:
     """Return the description of each struct, field, alternative of a union, and SQL file."""
     describer = _Describer()
+    describer.entries["deploy.DIRECTORY_MIGRATIONS"] = str(len(DIRECTORY_MIGRATIONS))
     for path in (*UNIONS, *OTHER_STRUCTS):
         module_name, _, name = f"plas.{path}".rpartition(".")
         info = inspect.type_info(getattr(importlib.import_module(module_name), name))

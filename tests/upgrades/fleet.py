@@ -95,6 +95,13 @@ class MixedFleet(ExitStack):
         self.nodes += nodes
         return nodes
 
+    def add_server_host(self, cell: int, server_urls: list[str]) -> None:
+        """While it restarts, its cell borrows the servers of another one."""
+        assert len(server_urls) == ENGINES_PER_HOST
+        options = ["--name", name := f"engine-servers-{cell}", "--server-concurrency", 16]
+        options += (f"--server-url={url}" for url in server_urls)
+        self.nodes.append(Node("engine", cell, name, options, cell))
+
     def start(self, release=CURRENT_RELEASE) -> None:
         for node in self.nodes:
             self.start_node(node, release)
@@ -132,7 +139,7 @@ class MixedFleet(ExitStack):
         """Return the nodes that restart together: one replica of a role, or of every role."""
         steps: dict[object, list[Node]] = {}
         for node in self.nodes:
-            role = None if has_parallel_roles else node.name.partition("-")[0]
+            role = None if has_parallel_roles else node.role
             steps.setdefault((role, node.replica), []).append(node)
         return list(steps.values())
 

@@ -5,7 +5,9 @@ import shutil
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 
 from plas.protocol.versions import PROTOCOL_VERSION
@@ -164,6 +166,23 @@ def test_finalization_waits_for_a_resize(fleet, next_release):
             assert_refusal(finalize(fleet, next_release), "a resize is open")
         finally:
             resize.kill()
+
+
+def test_calls_complete_while_the_migration_waits_for_a_backup(tmp_path, next_release):
+    with MixedFleet(tmp_path, ["external"], replica_count=1) as fleet:
+        fleet.configure(time_scale=10)
+        fleet.start()
+        fleet.restart_nodes(fleet.nodes, next_release)
+        with ThreadPoolExecutor() as pool, psycopg.connect(fleet.config.cells[0].store) as backup:
+            backup.execute("LOCK plas_cell_0.layout IN ACCESS SHARE MODE")
+            finalization = pool.submit(finalize, fleet, next_release)
+            query = "SELECT FROM pg_locks WHERE NOT granted AND mode = 'AccessExclusiveLock'"
+            wait_until(lambda: backup.execute(query).fetchall())
+            complete_calls(fleet)
+            assert list_schema_versions(fleet) == [SCHEMA_VERSION]
+        finalization.result()
+        finalize(fleet, next_release).check_returncode()
+        assert list_schema_versions(fleet) == [NEXT_SCHEMA_VERSION]
 
 
 def test_format_check_finds_each_addition_of_the_next_release(next_release):

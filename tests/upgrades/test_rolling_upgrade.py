@@ -1,23 +1,24 @@
 """Under load, a fleet goes to the next release, back, forward again, and is finalized."""
 
 import asyncio
-import threading
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from plas.protocol.versions import PROTOCOL_VERSION
 from plas.scheduler.state.records import CommitRecord, ShardRecord
 from plas.store.interface import SCHEMA_VERSION
-from tests.acceptance import recorder
+from tests.acceptance import programs, recorder
+from tests.acceptance.digest_server import DigestServer
 from tests.acceptance.evidence import read_json_lines
 from tests.acceptance.load import run_load
 from tests.acceptance.verdict import check_run
 from tests.engine.helpers import TIMEOUT_S, wait_until
-from tests.upgrades.fleet import CURRENT_RELEASE, MixedFleet
+from tests.upgrades.fleet import CURRENT_RELEASE, ENGINES_PER_HOST, MixedFleet
 from tests.upgrades.next_release import NEXT_SCHEMA_VERSION, NEXT_VERSION
+from tests.upgrades.stock_streams import MODEL, run_streams
 
 WORKER_COUNT = 8
+TIME_SCALE = 3
 MAX_DURATION_S = 600
 SHARD_RECORD_INDEX = CommitRecord.__struct_fields__.index("shard")
 FIELD_COUNT = len(ShardRecord.__struct_fields__)
@@ -62,21 +63,36 @@ def has_failed(exchange):
     )
 
 
-@pytest.mark.parametrize("store_kinds", [["sqlite", "sqlite"], ["members", "external"]], ids=min)
+async def upgrade_under_load(fleet, next_release):
+    """Return the heads of the outputs that the stock clients have received, and that were made."""
+    server, stop = DigestServer(MODEL), asyncio.Event()
+    async with server.serve_ports(2 * ENGINES_PER_HOST) as server_urls:
+        for cell in range(2):
+            fleet.add_server_host(cell, server_urls[cell::2])
+        await asyncio.to_thread(fleet.start)
+        upgrade = asyncio.create_task(asyncio.to_thread(roll_and_finalize, fleet, next_release))
+        upgrade.add_done_callback(lambda _: stop.set())
+        heads, *_ = await asyncio.gather(
+            run_streams(fleet.urls, WORKER_COUNT, stop.is_set),
+            run_load(fleet.urls, fleet.directory, MAX_DURATION_S, WORKER_COUNT, 0, 1, stop.is_set),
+            upgrade,
+        )
+    return heads, server.heads
+
+
+@pytest.mark.parametrize("store_kinds", [["sqlite", "sqlite"], ["members", "external"]], ids=max)
 def test_upgrade_and_rollback_fail_no_request(tmp_path, next_release, store_kinds, monkeypatch):
     for name in ("RESPONSE_TIMEOUT_S", "STREAM_READ_TIMEOUT_S"):
         monkeypatch.setattr(recorder, name, TIMEOUT_S)
-    stop = threading.Event()
-    with MixedFleet(tmp_path, store_kinds, replica_count=2) as fleet, ThreadPoolExecutor() as pool:
-        fleet.configure(shard_count=2, time_scale=10)
-        fleet.start()
-        load = run_load(fleet.urls, tmp_path, MAX_DURATION_S, WORKER_COUNT, 0, 1, stop.is_set)
-        future = pool.submit(asyncio.run, load)
-        try:
-            roll_and_finalize(fleet, next_release)
-        finally:
-            stop.set()
-        future.result()
+    monkeypatch.setitem(programs.NATIVE_FIELDS, "model", "m")
+    with MixedFleet(tmp_path, store_kinds, replica_count=2) as fleet:
+        models = {"simulated": {"aliases": ["m"]}, MODEL: {}}
+        fleet.configure(shard_count=2, time_scale=TIME_SCALE, models=models)
+        received_heads, generated_heads = asyncio.run(upgrade_under_load(fleet, next_release))
+    print(f"{len(received_heads)} streams on servers")
+    digests = {head.partition("-")[0] for head in received_heads}
+    generated_heads = [head for head in generated_heads if head.partition("-")[0] in digests]
+    assert received_heads and sorted(received_heads) == sorted(generated_heads)
     exchanges = list(read_json_lines(tmp_path / "exchanges.jsonl"))
     assert list(filter(has_failed, exchanges)) == []
     assert any(exchange["request"].get("stream") for exchange in exchanges)

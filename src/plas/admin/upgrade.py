@@ -5,9 +5,8 @@ can have one when the first node writes a new format. journal/rolling-upgrades.m
 """
 
 import asyncio
-import logging
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from itertools import chain
 
@@ -23,8 +22,6 @@ from plas.runtime.security import build_credentials
 from plas.store.connect import SQLITE_SCHEME, get_sqlite_address
 
 POLL_INTERVAL_S = 1.0
-
-logger = logging.getLogger(__name__)
 
 
 async def check_upgrade(config: ClusterConfig) -> tuple[int, list[str]]:
@@ -47,11 +44,11 @@ async def finalize_upgrade(
         while True:
             slot_map, obstacles = await _find_obstacles(config, fleet)
             if slot_map.get_fleet_version() >= PROTOCOL_VERSION:
-                break
+                return await _wait_for_map(spread_map(fleet, slot_map))
             if not obstacles:
                 async with FleetStores(config, STORE_TIMEOUT_S) as stores:
                     await stores.migrate_schemas(slot_map.cells, PROTOCOL_VERSION)
-                await publish_map(fleet, slot_map, fleet_version=PROTOCOL_VERSION)
+                await _wait_for_map(publish_map(fleet, slot_map, fleet_version=PROTOCOL_VERSION))
             elif time.monotonic() >= deadline:
                 raise ConfigError(f"cannot finalize the upgrade: {'; '.join(obstacles)}")
             else:
@@ -59,12 +56,16 @@ async def finalize_upgrade(
                     report(f"waiting: {obstacle}")
                 reported.update(obstacles)
                 await fleet.sleep(POLL_INTERVAL_S)
-        try:
-            await spread_map(fleet, slot_map)
-        except ShardUnavailableError as error:
-            raise ConfigError(f"the upgrade is final, but {error}; repeat the command") from error
 
     await run_on_fleet(config, finalize_fleet)
+
+
+async def _wait_for_map(step: Awaitable[None]) -> None:
+    try:
+        await asyncio.wait_for(step, STORE_TIMEOUT_S)
+    except (ShardUnavailableError, TimeoutError) as error:
+        reason = str(error) or "a cell does not store the slot map"
+        raise ConfigError(f"{reason}; repeat the command once it serves") from error
 
 
 async def _find_obstacles(

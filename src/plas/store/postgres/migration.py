@@ -1,6 +1,6 @@
 """Creates or upgrades the schema of a cell in PostgreSQL. Several schedulers can try at once."""
 
-from contextlib import suppress
+import asyncio
 from importlib.resources import files
 from typing import Any
 
@@ -25,6 +25,9 @@ from plas.store.migrations.catalog import (
 )
 
 BACKFILL_KEY_COUNT = 1000
+LOCK_TIMEOUT_MS = 250
+"""Of a migration under load. Every commit queues behind its wait, which a backup can prolong."""
+LOCK_RETRY_DELAY_S = 2.0
 
 _HAS_LAYOUT_QUERY = "SELECT to_regclass('layout') IS NOT NULL"
 _DROP_ROUTINES = """
@@ -122,8 +125,14 @@ async def migrate_schema(
         if version in BACKFILLS:
             await BACKFILLS[version](connection, layout)
         # A script is one message and one transaction, so a paused client holds no lock.
-        with suppress(asyncpg.DuplicateTableError):  # Another scheduler was first.
+        try:
             await connection.execute(_build_transaction(schema, layout, version, script))
+        except asyncpg.DuplicateTableError:
+            pass  # Another scheduler was first.
+        except asyncpg.LockNotAvailableError as error:
+            await asyncio.sleep(LOCK_RETRY_DELAY_S)
+            message = "a backup or another long transaction blocks its migration"
+            raise StoreUnavailableError(message) from error
 
 
 def _build_transaction(schema: str, layout: Layout, version: int, script: str) -> str:
@@ -145,7 +154,8 @@ def _build_transaction(schema: str, layout: Layout, version: int, script: str) -
             "recovery.sql",
         ):
             script += files("plas.store.postgres").joinpath(name).read_text()
-    return f"""
+    timeout = f"SET LOCAL lock_timeout = {LOCK_TIMEOUT_MS};" * (version > MIN_SCHEMA_VERSION)
+    return f"""{timeout}
         LOCK layout;
         DO $$ BEGIN
             IF (SELECT schema_version FROM layout) >= {version} THEN RAISE duplicate_table; END IF;
