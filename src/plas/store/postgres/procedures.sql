@@ -38,6 +38,7 @@ BEGIN
 END $$;
 
 -- Every write calls this first, because a migration, a rollback or a reload can come at any time.
+-- A migration locks `layout` first, so an earlier use of another table would deadlock with it.
 CREATE FUNCTION check_writable() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     stored record;
@@ -359,12 +360,13 @@ END $$;
 CREATE PROCEDURE update_archive(archived_shard integer, prompt_count integer DEFAULT NULL)
 LANGUAGE plpgsql AS $$
 DECLARE
-    last_number bigint := (SELECT commit_number FROM shards WHERE shard = archived_shard);
-    applied_number bigint := (
-        SELECT commit_number FROM archive_positions WHERE shard = archived_shard);
+    last_number bigint;
+    applied_number bigint;
     added_count integer;
 BEGIN
     PERFORM check_writable();
+    last_number := (SELECT commit_number FROM shards WHERE shard = archived_shard);
+    applied_number := (SELECT commit_number FROM archive_positions WHERE shard = archived_shard);
     IF prompt_count IS NOT NULL THEN
         FOR last_number, added_count IN
             SELECT number, jsonb_array_length(archive_changes['added']) FROM log
