@@ -16,7 +16,16 @@ and retrying it is useless.
 | A store outage | The adapter also previews the last tokens | Nothing else was needed: previews already bypassed commits |
 
 **Cost.** A server whose own default is greedy now ends a stream that a retry would have continued. A stream on a lost machine gets its error after 30 s.
-Each streamed call has one more preview. A new owner does not know which streams have output, so a takeover ends the wait.
+Each streamed call has one more preview.
+
+## With the scheduler
+
+A zone takes a host together with the owner of some of its attempts. The new owner did not know which streams had output, so it retried them
+after 4 s, and the gateway found the contradiction at the retry's first token: a wasted run for each, a broken stream in a partition of 20 s,
+and an error that waited for a free slot. The gateway's resend now says that the stream has output, and the usual rule applies.
+
+- The 30 s first counted from the takeover, which ended those streams after 37 s. A host that the owner has never heard now starts at 7 s.
+- A new owner cannot see that a host has exited. If it took over early, its predecessor had crashed or drained, and it does not wait.
 
 ## The proxy
 

@@ -241,6 +241,7 @@ def test_request_that_was_forwarded_before_a_recovery_renews_its_record(start_fl
     with monkeypatch.context() as patches:
         patches.setattr(Owners, "_reroute", lambda *arguments: delayed.append(arguments))
         client = HttpClient(fleet, "t", random.Random(0))
+        client.timeouts_s = (60,)
         request = client.fetch(build_call("chat", "c0", SESSION))
         task = Process(fleet.simulation, "clients").start(request).main_task
         fleet.simulation.run_until(lambda: delayed, 5, "the request was not forwarded")

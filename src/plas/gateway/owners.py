@@ -396,6 +396,8 @@ class Owners:
             if type(reply) is calls.TextDelta and reply.offset:
                 operation.handle_text(reply.channel, reply.offset, reply.text)
             elif type(reply) is calls.TextDelta:
+                if type(operation.request) is calls.GetCall:
+                    operation.request.has_output = True
                 operation.handle_progress(reply)
             elif type(reply) is calls.Admitted:
                 self._confirm_call(operation, reply)

@@ -185,6 +185,8 @@ class GetCall(Request):
     `call_claimed` if another request has joined the call since."""
     model_name: str = ""
     """Selects among the calls of a migrated program that have the same `call_id`."""
+    has_output: bool = False
+    """This resends a stream that has got previews, of which a new owner knows nothing."""
 
 
 class CancelCall(Request):

@@ -162,6 +162,9 @@ class RequestHandler:
         call = _require_call(program, request.call_id)
         if request.claimant:
             _check_claimant(program, request.call_id, request.claimant)
+        if request.has_output and isinstance(call, OpenCall) and call.attempt is not None:
+            has_servers = self._pools.by_model[call.member.model].engines.has_servers()
+            waiter.previewed_id = call.attempt.record.attempt_id if has_servers else None
         self._watch_call(program.tenant, program.program_id, call, waiter, now)
 
     def _abandon_call(

@@ -25,6 +25,9 @@ from plas.scheduler.state.streams import list_started_streams
 # Generations and attempt IDs hold the epoch above this many bits, so they rise across takeovers.
 EPOCH_SHIFT = 40
 RESPONSIVE_HEARTBEAT_AGE_S = 1.0
+TAKEOVER_SILENCE_S = 7.0
+"""A host that a new owner has never heard can have been silent for this long at the takeover: for
+the store's failover, and then the former owner's lease."""
 MAX_FRAME_PROMPT_BYTES = 16 << 20
 
 
@@ -121,9 +124,13 @@ class HostLinks:
                 )
 
     def extend_timeouts(self, duration_s: float) -> None:
-        """After a takeover, the former owner can renew the hosts' leases for `duration_s` more."""
+        """After a takeover, the former owner can renew the hosts' leases for `duration_s` more.
+
+        Such an owner was not cut off, so a host that stays silent has probably exited with it.
+        """
         for link in self.by_incarnation.values():
             link.timeout_s += duration_s
+            link.is_closed = duration_s > 0
 
     def mark_slow_links(self, slow_peers: Container[int | None]) -> None:
         for link in self.by_incarnation.values():
@@ -230,7 +237,8 @@ def _needs_settlement(link: HostLink) -> bool:
 
 def awaits_host(link: HostLink, attempt: Attempt) -> bool:
     """Return whether `attempt` stays open although its host is lost, because that can return."""
-    can_return = not link.is_closed and link.heartbeat_age_s <= STARTED_STREAM_TIMEOUT_S
+    silence_s = link.heartbeat_age_s + (0.0 if link.generation else TAKEOVER_SILENCE_S)
+    can_return = not link.is_closed and silence_s <= STARTED_STREAM_TIMEOUT_S
     return can_return and bool(list_started_streams(attempt))
 
 

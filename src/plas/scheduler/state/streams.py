@@ -16,9 +16,12 @@ class _SamplingOptions(msgspec.Struct):
 
 
 def list_started_streams(attempt: Attempt) -> list[Waiter]:
-    """Return the streams that have got output of `attempt`, if it runs on a real server."""
+    """Return the streams that have got output of `attempt`, if it runs on a real server.
+
+    After a takeover, `attempt.engine` is None until the host reports.
+    """
     call, engine = attempt.call, attempt.engine
-    if call is None or engine is None or not engine.spec.is_server:
+    if call is None or (engine is not None and not engine.spec.is_server):
         return []
     return [item for item in call.streams if item.previewed_id == attempt.record.attempt_id]
 

@@ -1,0 +1,74 @@
+"""A scheduler, a gateway, an engine host and its servers fail together, on virtual time."""
+
+from itertools import product
+
+import pytest
+
+from plas.protocol.settings import STARTED_STREAM_TIMEOUT_S
+from tests.balancing.test_failure_costs import assert_complete, start_stream, wait_for_end
+from tests.balancing.virtual_fleet import run_virtual_fleet
+
+STORE_FAILOVER_S = 4
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    """`streams` run in the zone, and their clients use a gateway outside it."""
+    with run_virtual_fleet(tmp_path, 1, has_servers=True) as fleet:
+        fleet.start_host("host-0", 0)
+        fleet.run_for(8)
+        owner = fleet.fetch_status()["shards"][0]["owner"]
+        fleet.zone = [fleet.processes[name] for name in (owner, "gateway-1")] + [
+            process
+            for process in fleet.simulation.processes
+            if process.name.startswith(("host-", "server-"))
+        ]
+        ports = fleet.list_gateway_ports()[:1]
+        fleet.list_gateway_ports = lambda: ports
+        fleet.streams = [start_stream(fleet, user=str(index)) for index in range(2)]
+        fleet.unstreamed_call = fleet.start_calls(["unstreamed"], 1500)
+        fleet.run_for(0.5)
+        fleet.start_host("host-1", 0)
+        fleet.run_for(5)
+        yield fleet
+
+
+def lose_zone(fleet, fault, duration_s=1000):
+    """The zone also has the store's primary, whose failover looks like a pause."""
+    simulation = fleet.simulation
+    fleet.list_processes("store")[0].pause(STORE_FAILOVER_S)
+    if fault == "kill":
+        for process in fleet.zone:
+            process.kill()
+        return
+    inside = {process.name for process in fleet.zone}
+    outside = {process.name for process in simulation.processes} - inside
+    simulation.sockets.blocked |= {*product(inside, outside), *product(outside, inside)}
+    simulation.call_at(simulation.now + duration_s, simulation.sockets.blocked.clear)
+
+
+def count_streamed_attempts(fleet):
+    return sum(dispatch.is_streaming for _, _, dispatch in fleet.dispatches)
+
+
+@pytest.mark.parametrize(
+    ("fault", "timeout_s"), [("kill", 13), ("cut", STARTED_STREAM_TIMEOUT_S + 5)]
+)
+def test_streams_of_a_lost_zone_end_in_time_and_do_not_run_again(fleet, fault, timeout_s):
+    lose_zone(fleet, fault)
+    lost_at, new_stream = fleet.simulation.now, start_stream(fleet)
+    for stream in fleet.streams:
+        wait_for_end(fleet, stream)
+        assert stream.error_code == "stream_diverged" and stream.ended_at - lost_at < timeout_s
+    assert_complete(fleet, new_stream)
+    assert new_stream.times[0] - lost_at < STORE_FAILOVER_S + 5
+    fleet.wait_for_calls(fleet.unstreamed_call)
+    assert count_streamed_attempts(fleet) == 3
+
+
+def test_streams_outlast_a_short_partition_of_their_zone(fleet):
+    lose_zone(fleet, "cut", 20)
+    for stream in fleet.streams:
+        assert_complete(fleet, stream)
+    fleet.wait_for_calls(fleet.unstreamed_call)
+    assert count_streamed_attempts(fleet) == 2
