@@ -18,7 +18,7 @@ from pathlib import Path
 from live_swing import LiveRun, add_arguments
 from msgspec.structs import replace
 
-from plas.bench.chaos.sandbox import Sandbox
+from plas.bench.chaos.sandbox import enter_namespaces
 from plas.bench.live.resources import measure_roles
 from plas.bench.peers.deployment import Deployment, deploy_peer
 from plas.bench.peers.engines import Fleet, deploy_engines
@@ -73,7 +73,8 @@ def measure_router(run: LiveRun, fleet: Fleet, peer: RouterSettings | None) -> N
     """Exit with the replay's code. Without `peer`, the router is plas."""
     name = peer.name if peer else "plas"
     directory, options = run.directory / name, ["--api=chat", "--no-finish"]
-    with Sandbox() as stack:
+    enter_namespaces("each router gets its own network")
+    with contextlib.ExitStack() as stack:
         if peer is None:
             deployments = [start_plas(fleet, directory, stack)]
         elif run.arguments.traces:
@@ -117,7 +118,15 @@ def parse_arguments() -> argparse.Namespace:
     add("--router", choices=["plas", *(peer.name for peer in RECORDED_PEERS)], help="run only this")
     add("--router-arguments", type=shlex.split, help="replaces the options of --router")
     add("--program-scheduling", type=json.loads, help="with --router-arguments, for vllm-router")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    has_options = arguments.router_arguments is not None
+    if has_options and arguments.router in (None, "plas"):
+        parser.error("--router-arguments requires --router with a router other than plas")
+    if arguments.program_scheduling is not None and not has_options:
+        parser.error("--program-scheduling requires --router-arguments, which can be empty")
+    if arguments.router == "dynamo-kv" and not arguments.traces:
+        parser.error("--router dynamo-kv requires --traces")
+    return arguments
 
 
 def main() -> int:

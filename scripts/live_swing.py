@@ -127,6 +127,8 @@ class LiveRun:
             if row["program_id"] in short_ids
             and row["arrival_s"] + GOODPUT_MAX_SLOWDOWN * row["alone_s"] <= stop_s
         ]
+        if not durations_s:
+            return "no short program fits --window"
         slowdowns = [completion_s / alone_s for completion_s, alone_s in durations_s]
         short = compute_percentiles(slowdowns)
         floored = compute_percentiles(

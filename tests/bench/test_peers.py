@@ -1,7 +1,11 @@
 """The parts of the peer benchmarks that need no peer router."""
 
 import json
+import os
+import re
 import socket
+import subprocess
+import sys
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -47,6 +51,28 @@ def test_vllm_router_gets_the_cost_model_in_wall_time():
     prefill_s = DEFAULT_COST_MODEL.compute_prefill_us(0, 40_000) / 1e6
     assert predicted_s * 4 == pytest.approx(DEFAULT_COST_MODEL.step_overhead_s + prefill_s)
     assert scheduling["metrics_interval_seconds"] == 0.25
+
+
+def test_vllm_router_can_run_without_program_scheduling():
+    router = RouterSettings("vllm-router", "python", ["--policy=least_load"], None)
+    command = build_router_command(router, ["http://127.0.0.1:1"], 2, 3, 1_000_000, 4.0)
+    assert not any("program-scheduling" in argument for argument in command)
+    assert command.index("--policy=least_load") > command.index("--policy")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces require root")
+def test_router_comparison_scores_plas_live_and_simulated(tmp_path: Path):
+    traces_path = tmp_path / "traces.jsonl"
+    write_workload(traces_path, generate_conversations(2000, 1.0, 30.0, seed=0))
+    script_path = Path(__file__).parents[2] / "scripts" / "compare_routers.py"
+    command = [sys.executable, str(script_path), str(tmp_path / "run"), f"--traces={traces_path}"]
+    command += ["--router=plas", "--seed=1", "--engines=2", "--load=0.2", "--period-s=40"]
+    command += ["--time-scale=4", "--window", "0", "0.5", "1.2"]
+    output = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+    live_line, simulated_line = output.splitlines()
+    assert "; 0 failed;" in live_line and "engine lag" in live_line
+    live_counts, simulated_counts = re.findall(r"of ([1-9]\d*) \((\d+) unscored", output)
+    assert live_counts == simulated_counts and simulated_line.startswith("plas simulated")
 
 
 def test_missing_router_is_named(tmp_path: Path):

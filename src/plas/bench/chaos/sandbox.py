@@ -27,6 +27,15 @@ def _run_program(*command: object, stdin: str = "") -> None:
         raise ConfigError(f"`{' '.join(arguments)}` failed: {result.stderr.strip()}")
 
 
+def enter_namespaces(reason: str) -> None:
+    """Move the calling thread into a new mount namespace, and a network with only loopback."""
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET | CLONE_NEWNS):
+        cause = os.strerror(ctypes.get_errno())
+        raise ConfigError(f"only root can create namespaces ({cause}); {reason}")
+    _run_program("mount", "--make-rprivate", "/")
+    _run_program("ip", "link", "set", "lo", "up")
+
+
 def copy_directory(source: Path, destination: Path) -> None:
     """`shutil.copytree` would not keep the files' owners."""
     _run_program("cp", "--archive", "--no-target-directory", source, destination)
@@ -82,13 +91,7 @@ class Sandbox(ExitStack):
                 f"network and disk faults require the programs {', '.join(missing)} "
                 "(Debian: iproute2, nftables, e2fsprogs); --faults can select other faults"
             )
-        if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET | CLONE_NEWNS):
-            raise ConfigError(
-                "network and disk faults require root, to create namespaces "
-                f"({os.strerror(ctypes.get_errno())}); --faults can select other faults"
-            )
-        _run_program("mount", "--make-rprivate", "/")
-        _run_program("ip", "link", "set", "lo", "up")
+        enter_namespaces("network and disk faults need them, and --faults can select other faults")
 
     def drop_packets(
         self, node: NetworkIdentity, directions: Collection[int], peer_ports: Collection[int] = ()
