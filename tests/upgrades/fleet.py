@@ -1,6 +1,7 @@
 """A fleet of separately started roles, each of which runs this release or the next one."""
 
 import os
+import socket
 import sqlite3
 import subprocess
 import time
@@ -12,6 +13,7 @@ import httpx
 import msgspec
 import psycopg
 
+from plas.protocol.rpc import split_address
 from plas.runtime.config import CellSettings, ClusterConfig, StoreMemberSettings
 from plas.runtime.health import iterate_problems
 from plas.runtime.ports import PortReservations
@@ -89,7 +91,9 @@ class MixedFleet(ExitStack):
         nodes.append(Node("gateway", cell, f"gateway-{cell}", ["--listen", address], cell))
         nodes[-1].url = f"http://{address}"
         self.config.cells.append(
-            CellSettings(store=store, schedulers=schedulers, store_members=members)
+            CellSettings(
+                store=store, schedulers=schedulers, gateways=[nodes[-1].url], store_members=members
+            )
         )
         write_config(self.config_path, self.config)
         self.nodes += nodes
@@ -151,7 +155,9 @@ class MixedFleet(ExitStack):
         def is_healthy(url):
             assert [node.name for node in self.nodes if node.process.poll() is not None] == []
             elapsed_s = time.monotonic() - started_at
-            with suppress(httpx.TransportError):
+            with suppress(httpx.TransportError, ConnectionError):
+                for node in self.select_nodes("scheduler"):  # It can be one that has never run.
+                    socket.create_connection(split_address(node.arguments[1])).close()
                 status = get_status(url, OPERATOR_KEY)
                 return (
                     status["engine_count"] == engine_count
