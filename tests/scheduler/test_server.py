@@ -1,6 +1,7 @@
 """The scheduler's driver: its pipeline, its backlog, reloads and fatal errors."""
 
 import asyncio
+from collections import Counter
 from contextlib import closing
 
 import pytest
@@ -13,6 +14,7 @@ from plas.protocol.settings import Limits, TenantSettings
 from plas.runtime.config import CellSettings, ClusterConfig
 from plas.scheduler.server import driver as server_module
 from plas.scheduler.server.driver import SchedulerServer
+from plas.scheduler.server.inbox import MAX_REQUESTS_PER_CYCLE
 from plas.scheduler.server.pipeline import choose_commit_interval_s
 from plas.store.interface import (
     CommitStatus,
@@ -204,6 +206,32 @@ def test_commit_interval_follows_the_load_the_store_and_the_engines(
     assert interval_s == expected_s
 
 
+def test_backlog_of_requests_is_committed_in_parts_and_delays_no_host(store):
+    async def receive_backlog():
+        store.is_available = True
+        server, gateway, task = start_server(store)
+        server.accept_connection(host := RecordingConnection())
+        shard, commit_numbers = server.shards[0], []
+        shard.handle_frame = lambda *_: commit_numbers.append(None)
+        handle_request = shard.handle_request
+
+        def record_request(*arguments):
+            commit_numbers.append(shard._commits.transaction.number)
+            handle_request(*arguments)
+
+        shard.handle_request, request_ids = record_request, range(3 * MAX_REQUESTS_PER_CYCLE)
+        requests = [calls.GetProgram(index, 0, "tenant", "program") for index in request_ids]
+        server.receive_messages(gateway, requests)
+        server.receive_messages(host, [ReportFrame(0, "host", 1, 0, 0.0, [])])
+        await wait_until(lambda: len(gateway.error_codes) == len(requests))
+        assert list(gateway.error_codes) == list(request_ids)
+        assert commit_numbers[0] is None
+        assert max(Counter(commit_numbers).values()) == MAX_REQUESTS_PER_CYCLE
+        task.cancel()
+
+    asyncio.run(receive_backlog())
+
+
 def test_previews_pass_only_the_messages_of_other_connections(store):
     async def receive_previews():
         server, gateway, task = start_server(store)
@@ -214,7 +242,7 @@ def test_previews_pass_only_the_messages_of_other_connections(store):
         server.receive_messages(host, [ReportFrame(0, "host", 1, 0, 0.0, [])])
         assert not numbers
         server.receive_messages(host, [ReportFrame(0, "host", 1, 1, 0.0, [Previews([])])])
-        assert numbers == [0, 1] and [item[0] for item in server._inbox] == [gateway]
+        assert numbers == [0, 1] and len(server._inbox.requests) == 1
         task.cancel()
 
     asyncio.run(receive_previews())

@@ -12,13 +12,11 @@ from plas.policy.interface import PolicyFactory
 from plas.protocol import rpc
 from plas.protocol.balancing import LoadReport
 from plas.protocol.calls import (
-    CountTokens,
     Error,
     GetStats,
     GetUsage,
     Request,
     ShardStats,
-    Submit,
     SupplyPrompt,
     Unsubscribe,
 )
@@ -42,6 +40,7 @@ from plas.scheduler.server.balancing import BalancingDriver
 from plas.scheduler.server.clock import WallClock
 from plas.scheduler.server.departures import DepartureTracker
 from plas.scheduler.server.host_registry import HostRegistry
+from plas.scheduler.server.inbox import MAX_REQUESTS_PER_CYCLE, Inbox, QueuedRequest
 from plas.scheduler.server.leases import LEASE_S
 from plas.scheduler.server.model_publisher import ModelPublisher
 from plas.scheduler.server.peers import Peers
@@ -66,7 +65,6 @@ from plas.store.rollback import RollbackDetector
 
 # Every request holds memory until its commit ends, which takes as long as an outage of the store.
 MAX_BACKLOG_BYTES = 128 << 20
-REQUEST_OVERHEAD_BYTES = 1024
 EXPIRY_INTERVAL_TICKS = 8
 STORE_STATUS_INTERVAL_S = 1.0
 MIN_PREVIEWS_PER_GATEWAY = 8
@@ -77,11 +75,9 @@ FOLLOW_UP_TYPES = (Unsubscribe, SupplyPrompt)
 logger = logging.getLogger(__name__)
 
 
-def _count_previews(messages: list[ToScheduler]) -> int:
-    frames = (message for message in messages if type(message) is ReportFrame)
-    return sum(
-        len(item.items) for frame in frames for item in frame.reports if type(item) is Previews
-    )
+def _count_previews(message: ToScheduler) -> int:
+    reports = message.reports if type(message) is ReportFrame else ()
+    return sum([len(report.items) for report in reports if type(report) is Previews])
 
 
 class SchedulerServer:
@@ -122,7 +118,7 @@ class SchedulerServer:
         self.slot_maps = StoredSlotMap(store, cell, config, self._apply_slot_map)
         self._model_publisher = ModelPublisher(cell, config, allows_model_rollback)
         self._pipeline = CommitPipeline(store, self._apply_outcomes)
-        self._inbox: list[tuple[rpc.Connection, list[ToScheduler]]] = []
+        self._inbox = Inbox()
         self._failure: Exception | None = None
         self._message_count = 0
         self._min_preview_count = MIN_PREVIEWS_PER_GATEWAY
@@ -221,7 +217,7 @@ class SchedulerServer:
         connection.send(self._build_announcement())
 
     def forget_connection(self, connection: rpc.Connection) -> None:
-        self._handle_inbox()
+        self._handle_inbox(len(self._inbox.requests))
         peer, watched_peer = self._peers.remove_connection(connection)
         with self._stop_on_error():
             for shard in self.shards.values():
@@ -242,27 +238,54 @@ class SchedulerServer:
     def receive_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
         """Queue `messages` until the next commit, because a large batch keeps CPU caches warm."""
         self._message_count += len(messages)
-        self._inbox.append((connection, messages))
         self._has_events.set()
-        if _count_previews(messages) >= self._min_preview_count:  # They need no commit.
-            self._handle_inbox(connection)
+        inbox, preview_count = self._inbox, 0
+        for message in messages:
+            if not isinstance(message, Request):
+                inbox.add_message(connection, message)
+                preview_count += _count_previews(message)
+            elif (
+                size_bytes := inbox.request_bytes + self._pipeline.backlog_bytes
+            ) < MAX_BACKLOG_BYTES or type(message) in FOLLOW_UP_TYPES:
+                inbox.add_request(connection, message)
+            elif message.shard in self.shards:
+                text = f"scheduler {self._name} has {size_bytes} uncommitted bytes"
+                connection.send(Error(message.request_id, "scheduler_overloaded", text))
+            else:
+                self._reject_as_not_owner(connection, message.request_id, message.shard)
+        if preview_count >= self._min_preview_count:  # They need no commit.
+            self._handle_inbox(0, connection)
 
-    def _handle_inbox(self, only_connection: rpc.Connection | None = None) -> None:
-        inbox, self._inbox = self._inbox, []
-        if only_connection is not None:
-            self._inbox = [item for item in inbox if item[0] is not only_connection]
-            inbox = [item for item in inbox if item[0] is only_connection]
+    def _handle_inbox(
+        self,
+        max_request_count: int = MAX_REQUESTS_PER_CYCLE,
+        only_connection: rpc.Connection | None = None,
+    ) -> None:
         with self._stop_on_error():
-            for connection, messages in inbox:
+            for connection, messages in self._inbox.take_messages(only_connection).items():
                 self._handle_messages(connection, messages)
+            if max_request_count and self._inbox.requests:
+                self._handle_requests(self._inbox.take_requests(max_request_count))
             for shard in self.shards.values():
                 self._pipeline.start_lookup(shard, self._commit_interval_s > 0)
                 self._send_output(shard)
             self.balancing.report_news()
 
+    def _handle_requests(self, requests: list[QueuedRequest]) -> None:
+        peers, now = self._peers.ids, self.read_clock()
+        for connection, request, size_bytes in requests:
+            if (shard := self.shards.get(request.shard)) is not None:
+                self._pipeline.backlog_bytes += size_bytes
+                shard.handle_request(peers[connection], request, now)
+            elif type(request) not in FOLLOW_UP_TYPES:
+                self._reject_as_not_owner(connection, request.request_id, request.shard)
+
+    def _reject_as_not_owner(self, connection: rpc.Connection, request_id: int, shard: int) -> None:
+        text = f"scheduler {self._name} does not own shard {shard}"
+        connection.send(Error(request_id, "not_owner", text))
+
     def _handle_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
         peer, now, shards = self._peers.ids[connection], self.read_clock(), self.shards
-        pipeline = self._pipeline
         for message in messages:
             if isinstance(message, Ping):
                 self._handle_ping(connection, message)
@@ -281,26 +304,12 @@ class SchedulerServer:
                 continue
             shard = shards.get(message.shard)
             if shard is None:
-                if not isinstance(message, (ReportFrame, Hello, *FOLLOW_UP_TYPES)):
-                    text = f"scheduler {self._name} does not own shard {message.shard}"
-                    connection.send(Error(message.request_id, "not_owner", text))
+                if not isinstance(message, (ReportFrame, Hello)):
+                    self._reject_as_not_owner(connection, message.request_id, message.shard)
             elif peer in self._peers.leaseless_hosts and isinstance(message, (ReportFrame, Hello)):
                 continue
             elif isinstance(message, ReportFrame):
                 shard.handle_frame(message, now)
-            elif isinstance(message, Request):
-                if pipeline.backlog_bytes < MAX_BACKLOG_BYTES or type(message) in FOLLOW_UP_TYPES:
-                    pipeline.backlog_bytes += REQUEST_OVERHEAD_BYTES
-                    if isinstance(message, Submit):
-                        pipeline.backlog_bytes += len(message.content) + len(
-                            message.sampling.options
-                        )
-                    elif isinstance(message, CountTokens):
-                        pipeline.backlog_bytes += len(message.content) + len(message.options)
-                    shard.handle_request(peer, message, now)
-                else:
-                    text = f"scheduler {self._name} has {pipeline.backlog_bytes} uncommitted bytes"
-                    connection.send(Error(message.request_id, "scheduler_overloaded", text))
             elif isinstance(message, Hello):
                 shard.handle_hello(peer, message)
             elif isinstance(message, GetUsage):
@@ -308,6 +317,7 @@ class SchedulerServer:
             elif isinstance(message, GetStats):
                 connection.send(self._build_stats(shard, message, now))
             else:
+                assert not isinstance(message, Request)
                 shard.handle_resize_request(peer, message, now)
 
     async def run_ticks(self) -> None:
@@ -386,7 +396,9 @@ class SchedulerServer:
                 if self._pipeline.has_capacity():
                     with self._stop_on_error():
                         is_busy = self._start_commit()
-                if is_busy:
+                if self._inbox.requests:
+                    self._has_events.set()
+                elif is_busy:
                     await asyncio.sleep(deadline - time.monotonic())
         finally:
             self._pipeline.cancel_tasks()
