@@ -32,9 +32,13 @@ from plas.protocol.multiplex import ConnectionId
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits, PolicySettings
 from plas.protocol.wire import ToScheduler
-from plas.runtime.garbage_collection import configure_garbage_collector
 from plas.scheduler.shard import Shard
 from plas.store.interface import Acquisition, ReadResult
+
+try:
+    from plas.runtime.tuning import tune_interpreter
+except ImportError:
+    from plas.runtime.garbage_collection import configure_garbage_collector as tune_interpreter
 
 # One shard of `plas bench --rate 20000 --programs 40000 --engines 400 --schedulers 8`.
 PROGRAM_COUNT, ENGINE_COUNT, TIME_SCALE = 5000, 50, 40
@@ -128,7 +132,7 @@ def replay_frames(frames, mode):
         if event == "call":
             function_calls[f"{Path(frame.f_code.co_filename).stem}.{frame.f_code.co_name}"] += 1
 
-    configure_garbage_collector()
+    tune_interpreter()
     for step in range(WARM_UP_STEPS):
         run_step(shard, step, frames[step])
     initial_count, started_at = shard.counters.calls_completed, time.process_time()

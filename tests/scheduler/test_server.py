@@ -13,7 +13,7 @@ from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits, TenantSettings
 from plas.runtime.config import CellSettings, ClusterConfig
 from plas.scheduler.server import driver as server_module
-from plas.scheduler.server.driver import SchedulerServer
+from plas.scheduler.server.driver import MIN_PREVIEWS_PER_GATEWAY, SchedulerServer
 from plas.scheduler.server.inbox import MAX_REQUESTS_PER_CYCLE
 from plas.scheduler.server.pipeline import choose_commit_interval_s
 from plas.store.interface import (
@@ -232,7 +232,7 @@ def test_backlog_of_requests_is_committed_in_parts_and_delays_no_host(store):
     asyncio.run(receive_backlog())
 
 
-def test_previews_pass_only_the_messages_of_other_connections(store):
+def test_many_previews_pass_only_the_messages_of_other_connections(store):
     async def receive_previews():
         server, gateway, task = start_server(store)
         server.accept_connection(host := RecordingConnection())
@@ -240,9 +240,11 @@ def test_previews_pass_only_the_messages_of_other_connections(store):
         server.shards[0].handle_frame = lambda frame, _now: numbers.append(frame.number)
         server.receive_messages(gateway, [build_submit(1)])
         server.receive_messages(host, [ReportFrame(0, "host", 1, 0, 0.0, [])])
+        few_previews = Previews([(1, -1, 1, "a", 2)] * (MIN_PREVIEWS_PER_GATEWAY - 1))
+        server.receive_messages(host, [ReportFrame(0, "host", 1, 1, 0.0, [few_previews])])
         assert not numbers
-        server.receive_messages(host, [ReportFrame(0, "host", 1, 1, 0.0, [Previews([])])])
-        assert numbers == [0, 1] and len(server._inbox.requests) == 1
+        server.receive_messages(host, [ReportFrame(0, "host", 1, 2, 0.0, [few_previews] * 2)])
+        assert numbers == [0, 1, 2] and len(server._inbox.requests) == 1
         task.cancel()
 
     asyncio.run(receive_previews())

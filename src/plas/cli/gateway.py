@@ -16,8 +16,9 @@ import uvloop
 from plas.cli.node_config import load_node_config
 from plas.gateway.server import build_gateway, listen, serve
 from plas.runtime.config import ClusterConfig
-from plas.runtime.garbage_collection import configure_garbage_collector, retain_free_heap
+from plas.runtime.garbage_collection import retain_free_heap
 from plas.runtime.reload import start_reloading
+from plas.runtime.tuning import tune_interpreter
 
 DEFAULT_ADDRESS = "127.0.0.1:8000"
 
@@ -60,7 +61,7 @@ async def _run_gateway(config: ClusterConfig, arguments: argparse.Namespace) -> 
     if arguments.reuse_port:
         gateway.owners.cells.own_link.directory.listener_id = _build_listener_id(addresses, ports)
     logger.info("listening on %s", ", ".join(addresses))
-    configure_garbage_collector()
+    tune_interpreter()
     retain_free_heap()
     await serve(gateway, drain_requested, [run_monitor() for run_monitor in gateway.monitors])
 

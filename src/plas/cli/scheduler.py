@@ -16,12 +16,12 @@ from plas.protocol.wire import ToScheduler
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.garbage_collection import (
     collect_discarded_objects,
-    configure_garbage_collector,
     retain_free_heap,
 )
 from plas.runtime.ports import join_address
 from plas.runtime.reload import start_reloading
 from plas.runtime.security import build_credentials, check_listen_address, is_wildcard
+from plas.runtime.tuning import tune_interpreter
 from plas.scheduler.server.driver import SchedulerServer
 from plas.scheduler.server.log_purger import LogPurger
 from plas.scheduler.server.ownership import Ownership
@@ -66,7 +66,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     config = load_node_config(arguments.config, arguments.cell)
     check_listen_address(config, arguments.listen)
-    configure_garbage_collector()
+    tune_interpreter()
     retain_free_heap()
     try:
         uvloop.run(_serve(config, arguments))

@@ -17,7 +17,7 @@ from plas.cli.simulation_options import add_simulation_arguments, build_simulati
 from plas.launcher.topology import count_usable_cores
 from plas.protocol.engines import SIMULATED_MODEL
 from plas.runtime.config import ConfigError
-from plas.runtime.garbage_collection import configure_garbage_collector
+from plas.runtime.tuning import tune_interpreter
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -135,7 +135,7 @@ def run(arguments: argparse.Namespace) -> int:
         if settings.shard_count > count:
             subject = f"the engines of the model {model!r}" if weights else "--engines"
             raise ConfigError(f"--shards ({settings.shard_count}) exceeds {subject} ({count})")
-    configure_garbage_collector()
+    tune_interpreter()
     started_at = time.monotonic()
     with tqdm(total=summary.call_count, unit=" calls", disable=None, leave=False) as progress:
         result = simulate_fleet(arguments.file, settings, arguments.workers, progress.update)

@@ -4,21 +4,18 @@ import asyncio
 import gc
 from collections.abc import Callable
 
-from plas.runtime.huge_pages import start_heap_collapse
-
 HEAP_PRIMING_BYTES = 30 * 1024 * 1024
 COLLECTION_INTERVAL_S = 2.0
 
 
 def configure_garbage_collector() -> None:
-    """Make collections rare, and the heap use huge pages. Call it once the process has started up.
+    """Make collections rare. Call it once the process has started up.
 
     Reference counting frees every per-call object, so a collection finds almost nothing, yet even
     the youngest generation holds most waiting calls. See journal/throughput.md.
     """
     gc.freeze()
     gc.set_threshold(50_000, 20, 100)
-    start_heap_collapse()
 
 
 async def collect_discarded_objects(get_discard_count: Callable[[], int]) -> None:

@@ -13,7 +13,7 @@ import uvloop
 
 from plas.bench.prompt_text import build_corpus
 from plas.runtime.config import ConfigError
-from plas.runtime.garbage_collection import configure_garbage_collector
+from plas.runtime.tuning import tune_interpreter
 
 Update = TypeVar("Update")
 
@@ -29,7 +29,7 @@ class WorkerLink(Generic[Update]):
 
     def wait_for_start(self) -> float:
         """Report that the worker is ready, and return the start time on the monotonic clock."""
-        configure_garbage_collector()
+        tune_interpreter()
         self._pipe.send(None)
         started_at: float = self._pipe.recv()
         return time.monotonic() + started_at - time.time()

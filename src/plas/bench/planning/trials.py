@@ -19,7 +19,7 @@ from plas.bench.simulator.fleet import PROCESS_CONTEXT, open_worker_pool
 from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.shard import ShardSimulation
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample
-from plas.runtime.garbage_collection import configure_garbage_collector
+from plas.runtime.tuning import tune_interpreter
 
 PROGRESS_INTERVAL_S = 15.0
 
@@ -58,7 +58,7 @@ class _TargetMissedError(Exception):
 def _initialize_worker(done_call_count: "Synchronized[int]") -> None:
     global _done_call_count
     _done_call_count = done_call_count
-    configure_garbage_collector()
+    tune_interpreter()
 
 
 def _count_slow_programs(outcomes: list[ProgramOutcome], trial: Trial, now: float) -> int:

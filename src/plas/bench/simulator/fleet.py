@@ -16,7 +16,7 @@ from plas.bench.metadata import WorkloadMetadata
 from plas.bench.simulator.settings import SimulationSettings, WorkloadSource
 from plas.bench.simulator.shard import ShardSimulation, SimulationResult
 from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample, merge_timelines
-from plas.runtime.garbage_collection import configure_garbage_collector
+from plas.runtime.tuning import tune_interpreter
 
 PROGRESS_INTERVAL_S = 0.2
 PROCESS_CONTEXT = multiprocessing.get_context("spawn")
@@ -50,7 +50,7 @@ def open_worker_pool(
 def _initialize_worker(completed_call_count: "Synchronized[int]") -> None:
     global _completed_call_count
     _completed_call_count = completed_call_count
-    configure_garbage_collector()
+    tune_interpreter()
 
 
 def _count_completed_calls(sample: Sample) -> None:

@@ -13,7 +13,7 @@ from plas.bench.metadata import WorkloadMetadata
 from plas.bench.report import build_report, write_report
 from plas.bench.simulator.fleet import describe_simulation, open_worker_pool, simulate_fleet
 from plas.bench.simulator.settings import SimulationSettings, WorkloadSource
-from plas.runtime.garbage_collection import configure_garbage_collector
+from plas.runtime.tuning import tune_interpreter
 
 
 @cache
@@ -52,7 +52,7 @@ def run_sweep(
     jobs: Sequence[SweepJob], output_directory: Path, worker_count: int
 ) -> Iterator[Path]:
     """Yield the path of each job's JSON report as soon as it is written."""
-    with open_worker_pool(min(worker_count, len(jobs)), configure_garbage_collector) as executor:
+    with open_worker_pool(min(worker_count, len(jobs)), tune_interpreter) as executor:
         futures = [executor.submit(_run_job, job, output_directory) for job in jobs]
         for future in as_completed(futures):
             yield future.result()

@@ -6,7 +6,7 @@ import signal
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any
 
-from plas.runtime.garbage_collection import configure_garbage_collector
+from plas.runtime.tuning import tune_interpreter
 
 logger = logging.getLogger(__name__)
 
@@ -38,7 +38,7 @@ async def run_until_stopped(
     loop.add_signal_handler(signal.SIGTERM, terminated.set)
     loop.add_signal_handler(signal.SIGINT, interrupted.set)
     loop.set_exception_handler(handle_exception)
-    configure_garbage_collector()
+    tune_interpreter()
     futures: list[asyncio.Future[Any]] = [
         *map(asyncio.create_task, (*services, drain_on_request(), interrupted.wait())),
         callback_failure,
