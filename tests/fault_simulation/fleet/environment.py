@@ -69,6 +69,7 @@ def patch_environment(simulation):
         "random.Random.seed": seed_from_entropy,
         "uvloop.run": run_command,
         "sqlite3.connect": connect_after_delay,
+        "plas.runtime.tuning.start_heap_collapse": lambda: None,
         "gc.freeze": lambda: None,
         "gc.set_threshold": lambda *_: None,
         "plas.runtime.garbage_collection.COLLECTION_INTERVAL_S": 1e9,
