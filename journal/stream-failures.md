@@ -53,3 +53,15 @@ the new ones are behind HAProxy. No client accepted a wrong text.
 A cut of 20 s stalls for 27 s, which fits TCP's doubling retransmission timeout, so a cut of over about 25 s can break streams.
 The store's row is no better, and its backlog had not drained 120 s later: programs keep arriving during the outage, and the servers have only 30% to spare.
 In a second run at 40% load, a gateway was cut off for 40 s. Its last new call came after 1.7 s, and its 28 streams ended after 30.4 to 30.6 s.
+
+**One connection attempt was too few.** A later run lost 60 streams in a cut of 20 s: the liveness check's next SYN was due after 35 s, so
+HAProxy closed a gateway that had been back for 10 s. With attempts of 2 s, the same cut broke none. docs/failures.md has the current figures.
+
+**A zone,** one run each, before and after the resend stated its output. Wasted runs beyond the broken streams fell from 9 to 3 if killed and from 16 to 5 if silent,
+and stayed at 17 and 18 in a partition, whose hosts keep running. The longest stalls were 10.0, 30.6 and 31.4 s before, and 10.5, 32.4 and 33.1 s after.
+Two cells gave 20.9, 33.7 and 31.2 s before. In a partition of 20 s, 8 streams still broke; the cause is not known. With three shards on four servers,
+calls waited up to 32 s beside 35 free slots, probably because a shard borrows only nearly idle engines.
+
+**The store's outage is bound by capacity.** 60 s at 168 busy slots leave 10,080 slot-seconds, and 228 of 240 slots are unreserved, so the drain takes 168 s.
+On a quieter machine the servers ran 230 calls throughout, first calls waited at most 1.7 s from 10 s after the return, and the longest wait was 83 s.
+No call reached the promotion threshold of 450 s. Only an order that slows short programs would shorten the longest wait, so nothing was changed.
