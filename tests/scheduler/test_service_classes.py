@@ -9,8 +9,13 @@ from plas.protocol.moves import Redirect
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits, TenantSettings
 from plas.protocol.usage import sum_usage
-from plas.scheduler.core.admission_queue import MAX_RESERVATION_COUNT, RESERVATION_TIMEOUT_S
+from plas.scheduler.core.admission_queue import (
+    MAX_RESERVATION_COUNT,
+    RESERVATION_TIMEOUT_S,
+    RETRY_TIMEOUT_S,
+)
 from tests.scheduler.shard_harness import GATEWAY_PEER
+from tests.scheduler.test_rankings import rank_programs
 
 WAITING = {"is_batch": True, "waits_for_admission": True, "wait": calls.Wait.ADMISSION_AND_FINAL}
 
@@ -99,6 +104,48 @@ def test_waiting_programs_are_admitted_in_order_of_arrival(harness, capacity):
     stats = harness.get_stats()
     assert (stats.load.batch.queued_program_count, stats.load.batch.live_program_count) == (2, 1)
     assert stats.counters["programs_rejected"] == 0
+
+
+@pytest.mark.parametrize(
+    ("retry_id", "retry_key", "delay_s", "is_first"),
+    [
+        ("early", b"", 15, True),
+        ("inferred", b"body", 15, True),
+        ("inferred", b"", 15, False),
+        ("early", b"", RETRY_TIMEOUT_S + 1, False),
+    ],
+)
+def test_retry_keeps_its_position(harness, capacity, retry_id, retry_key, delay_s, is_first):
+    early = submit(harness, "early", retry_key=retry_key)
+    harness.advance(1, harness.host)
+    later = submit(harness, "later")
+    harness.unsubscribe(early)
+    harness.advance(delay_s, harness.host)
+    retry = submit(harness, retry_id, retry_key=retry_key)
+    capacity.add(1)
+    assert (is_released(retry), is_released(later)) == (is_first, not is_first)
+
+
+def test_wait_before_a_rejection_counts_as_elapsed_time(harness, capacity):
+    replies = submit(harness, "p")
+    harness.advance(50, harness.host)
+    harness.unsubscribe(replies)
+    assert submit(harness, "p", waits_for_admission=False)[0].code == "program_rejected"
+    harness.advance(15, harness.host)
+    capacity.free_count = 1
+    submit(harness, "p")
+    assert harness.send(calls.GetProgram)[0].rejected_s == pytest.approx(65)
+
+
+def test_waiting_program_has_a_row_in_the_batch_tables(harness, capacity):
+    submit(harness, "p")
+    harness.advance(5, harness.host)
+    rankings = rank_programs(harness, is_batch=True)
+    assert (rankings.waiting_count, rankings.waiting_rows) == (1, rankings.rows)
+    [row] = rankings.rows
+    assert (row.program_id, row.state, row.wait_s) == ("p", "awaiting admission", 5)
+    for fields in ({}, {"is_batch": True, "model": "other"}):
+        assert rank_programs(harness, **fields).rows == []
 
 
 def test_rejection_of_a_batch_program_is_no_overload(harness, capacity):

@@ -226,7 +226,7 @@ class ProgramRow(msgspec.Struct, gc=False):
     tenant: str
     program_id: str
     models: tuple[str, ...]
-    state: Literal["in shard", "on engine", "idle", "ended"]
+    state: Literal["awaiting admission", "in shard", "on engine", "idle", "ended"]
     call_count: int
     service_us: int
     elapsed_s: float

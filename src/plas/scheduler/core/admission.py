@@ -207,8 +207,10 @@ class Admission:
                     raise self._reject_program(program, *outcome, now)
                 is_behind = True
             if is_behind:
-                self.queue.add_request(program, pool, waiter.peer, waiter.request_id, now)
+                self.queue.add_request(program, pool, waiter.peer, request, now)
                 return False
+            if program.is_batch:
+                waited_s = self.queue.take_earlier_wait_s(program, request, now)
         self.queue.release_program(program)
         self._statistics.record_admission(program, pool.statistics, now)
         program.rejected_s = max(program.rejected_s, waited_s or 0.0)

@@ -2,6 +2,7 @@
 
 from operator import attrgetter
 
+from plas.protocol.routing import get_public_id
 from plas.protocol.statistics import (
     SLOWDOWN_WINDOW_S,
     ProgramQuery,
@@ -30,7 +31,24 @@ def rank_programs(shard: Shard, query: ProgramQuery, now: float) -> ProgramRanki
         for order, items in ((query.order, programs), (query.waiting_order, waiting))
     )
     ended_rows = query.order.select_rows(_list_ended_rows(shard, query, now))
-    return ProgramRankings(live_rows + ended_rows, waiting_rows, len(waiting))
+    queued_rows = _list_queued_rows(shard, query, now)
+    return ProgramRankings(
+        live_rows + ended_rows + query.order.select_rows(queued_rows),
+        waiting_rows + query.waiting_order.select_rows(queued_rows),
+        len(waiting) + len(queued_rows),
+    )
+
+
+def _list_queued_rows(shard: Shard, query: ProgramQuery, now: float) -> list[ProgramRow]:
+    """Return the rows of the batch programs that wait for admission."""
+    rows = []
+    for waiting in shard.admission_queue.list_programs() if query.is_batch else ():
+        (pool, tenant), wait_s = waiting.queue_key, now - waiting.started_at
+        if query.model in ("", pool.model):
+            names = tenant, get_public_id(waiting.program.program_id), (pool.model,)
+            slowdown = 1 + wait_s / pool.statistics.mean_call_s
+            rows.append(ProgramRow(*names, "awaiting admission", 0, 0, wait_s, slowdown, wait_s))
+    return rows
 
 
 def _list_ended_rows(shard: Shard, query: ProgramQuery, now: float) -> list[ProgramRow]:

@@ -6,7 +6,8 @@ import { describeGap, formatTotal } from "./tables.js";
 
 const createLabel = (text) => createElement("span", { title: text }, text);
 
-function createButton(programId, { tenant }) {
+function createButton(programId, { tenant, state }) {
+  if (state === "awaiting admission") return createLabel(programId); // It has no timeline yet.
   const button = createElement("button", { title: programId }, programId);
   button.addEventListener("click", () => document.dispatchEvent(new CustomEvent("program", { detail: [tenant, programId] })));
   return button;
