@@ -26,7 +26,7 @@ class FleetModel:
         self.slot_map = build_initial_map([CellEntry(shard_count)] * cell_count)
         self.shards = list_shards(self.slot_map.cells)
         self.engines, self.demands, self.orders = {}, {}, []
-        self.variant_needs = {}
+        self.variant_needs, self.batch_demands = {}, {}
         self.unreachable_cells = set()
         """Pairs of a host's cell, and a cell to which it cannot connect."""
         self.balancer, self.now = Balancer(), 0.0
@@ -61,6 +61,9 @@ class FleetModel:
             shard: PoolReport([], self.demands.get(shard, {}), self.variant_needs.get(shard, {}))
             for shard in self.shards
         }
+        for shard, demand in self.batch_demands.items():
+            pools[shard].batch_demand = demand
+            pools[shard].demands = {0: 0.0} | pools[shard].demands
         for name, engine in self.engines.items():
             fields = engine.cell, engine.speed, engine.context_tokens, engine.is_server
             for shard in engine.shards:

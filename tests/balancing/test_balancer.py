@@ -98,6 +98,25 @@ def test_backlog_borrows_spare_engines_and_returns_them():
     assert (fleet.count_primaries(), fleet.count_loans()) == ([4, 4, 4], 0)
 
 
+def test_batch_backlog_borrows_only_idle_engines_and_returns_them():
+    fleet = build_fleet(4, 4, 4)
+    fleet.batch_demands = {(0, 0): 20.0, (1, 0): 6.0}
+    fleet.run_for(2 * SETTLE_S)
+    assert {engine.cell for engine in fleet.list_engines((0, 0))} == {0, 2}
+    assert not fleet.run_for(SETTLE_S)
+    fleet.batch_demands = {}
+    fleet.run_for(1)
+    assert fleet.count_loans() == 0
+
+
+def test_interactive_backlog_borrows_engines_that_batch_calls_fill():
+    fleet = build_fleet(4, 4)
+    fleet.demands, fleet.batch_demands = {(0, 0): {0: 10.0}}, {(1, 0): 40.0}
+    fleet.run_for(1)
+    assert len(fleet.list_engines((0, 0))) > 4
+    assert not fleet.run_for(2 * SETTLE_S)
+
+
 def test_backlog_of_long_prompts_borrows_only_engines_that_hold_them():
     fleet = build_fleet(20, 20)
     for shard in fleet.shards:

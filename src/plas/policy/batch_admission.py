@@ -36,7 +36,7 @@ class BatchAdmission:
         pending_count = self._pending_counts.total()
         queued_count = pending_count + sum(t.queued_young_count for t in tenants.values())
         startable_count = sum(map(Tenant.count_startable_calls, tenants.values()))
-        min_count = MIN_QUEUED_COUNT * max(self._slots.engine_count, 1)
+        min_count = MIN_QUEUED_COUNT * max(self._slots.batch_engine_count, 1)
         has_capacity &= queued_count < min_count + startable_count
         if has_capacity and self._slots.has_batch_slot(name, pending_count):
             return None

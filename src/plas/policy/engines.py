@@ -67,6 +67,9 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
     other_call_count: int = 0
     other_tokens: int = 0
     """The parts of `call_count` and `context_tokens` that stand for the load of other shards."""
+    other_spare_call_count: int = 0
+    other_spare_tokens: int = 0
+    """The same for `spare_call_count` and `spare_tokens`."""
     fraction: float = 1.0
     """That of the `EngineShare` for which `promotions_end_at` holds."""
     step_s: float = 0.0
@@ -112,15 +115,32 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
     def apply_share(self, max_occupancy: float, now: float) -> None:
         """Count the other shards' load, but only up to their fractions, so that none starves."""
         share = self.handle.share
-        other_fraction, cache_tokens = 1 - share.fraction, max_occupancy * self.spec.cache_tokens
-        call_count = min(share.other_call_count, int(other_fraction * self.slot_count))
-        token_count = min(share.other_tokens, int(other_fraction * cache_tokens))
+        other_fraction = 1 - share.select_class(is_batch=False).fraction
+        call_count = share.other_call_count - share.other_spare_call_count
+        call_count = min(call_count, int(other_fraction * self.slot_count))
+        token_count = int(other_fraction * max_occupancy * self.spec.cache_tokens)
+        token_count = min(share.other_tokens - share.other_spare_tokens, token_count)
         self.call_count += call_count - self.other_call_count
         self.add_tokens(token_count - self.other_tokens, BACKGROUND)
         self.other_call_count, self.other_tokens = call_count, token_count
+        self._apply_spare_load()
         if (reserved_s := self.promotions_end_at - now) > 0:
             self.promotions_end_at = now + reserved_s * self.fraction / share.fraction
         self.fraction = share.fraction
+
+    def _apply_spare_load(self) -> None:
+        """Spare capacity varies, so the other shards' fraction is one of all spare calls."""
+        share = self.handle.share
+        self.spare_call_count -= self.other_spare_call_count
+        self.spare_tokens -= self.other_spare_tokens
+        other_count = share.other_spare_call_count
+        max_count = other_count and (
+            (1 - share.select_class(is_batch=True).fraction) * (self.spare_call_count + other_count)
+        )
+        self.other_spare_call_count = count = min(other_count, int(max_count))
+        self.other_spare_tokens = count and share.other_spare_tokens * count // other_count
+        self.spare_call_count += count
+        self.spare_tokens += self.other_spare_tokens
 
     def compute_total_step_s(self) -> float:
         """Return `step_s` with the excess and batch calls."""

@@ -55,8 +55,8 @@ class Policy(Protocol):
     def update_shares(self, engines: Iterable[EngineHandle], now: float) -> None:
         """The `share` of each of `engines` has changed."""
 
-    def claim_slots(self, now: float) -> float:
-        """Return the slots of active programs by which shared engines are divided."""
+    def claim_slots(self, now: float) -> tuple[float, float]:
+        """Return the interactive and the batch slots by which shared engines are divided."""
 
     def check_admission(
         self, tenant: str, is_retry: bool, now: float, is_batch: bool = False

@@ -38,7 +38,14 @@ from plas.policy.store_model import find_shared_tiers
 from plas.policy.tiers import TieredPlacement
 from plas.policy.views import EngineHandle, OpenCall, PoolMember, Program
 from plas.protocol.cost_model import ENGINE_PRESETS
-from plas.protocol.engines import WHOLE_ENGINE, EngineSpec, EngineStatus, Finished, ReleaseContext
+from plas.protocol.engines import (
+    WHOLE_ENGINE,
+    EngineSpec,
+    EngineStatus,
+    Finished,
+    ReleaseContext,
+    compute_fraction,
+)
 from plas.protocol.priority import (
     BACKGROUND,
     BATCH,
@@ -80,7 +87,7 @@ class PlasPolicy:
         self._configure(Placement)
         self._overdue_wait_s = compute_overdue_wait_s(settings)
         self._next_schedule_at = -math.inf
-        self._claimed_count = 0.0
+        self._claimed_counts = 0.0, 0.0
         self._timed_out_call: OpenCall | None = None
         """A call that `release_call` found to be past the threshold. `enqueue_call` follows."""
 
@@ -115,17 +122,21 @@ class PlasPolicy:
 
     def update_shares(self, engines: Iterable[EngineHandle], now: float) -> None:
         for load in map(self._pool.get_load, engines):
-            previous_count = load.other_call_count
+            previous_count = load.other_call_count + load.other_spare_call_count
             load.apply_share(self._parameters.restore_watermark, now)
-            if load.other_call_count < previous_count:
+            if load.other_call_count + load.other_spare_call_count < previous_count:
                 self._next_schedule_at = now
         self._apply_shares()
 
-    def claim_slots(self, now: float) -> float:
+    def claim_slots(self, now: float) -> tuple[float, float]:
         """A claim does not fall during promotions, whose rate the progress bound relies on."""
         is_promoting = self._promotions or any(x.promotions_end_at > now for x in self._pool.loads)
-        self._claimed_count = max(self._slots.used_count, self._claimed_count * bool(is_promoting))
-        return self._claimed_count
+        interactive_count, batch_count = self._claimed_counts if is_promoting else (0.0, 0.0)
+        self._claimed_counts = (
+            max(self._slots.used_count - self._slots.batch_count, interactive_count),
+            max(self._slots.batch_count, batch_count),
+        )
+        return self._claimed_counts
 
     def set_tenants(self, tenants: Mapping[str, TenantSettings]) -> None:
         self._tenants.replace_settings(tenants)
@@ -350,17 +361,22 @@ class PlasPolicy:
         shares = [load.handle.share for load in self._pool.loads]
         self._slots.apply_shares(shares)
         self._promotions.costs.apply_shares(shares or [WHOLE_ENGINE])
-        self._admission.total_speed = self._promotions.costs.total_speed
-        self._monitor.shares.total_speed = self._promotions.costs.total_speed
-        cache_tokens = sum(load.fraction * load.spec.cache_tokens for load in self._pool.loads)
+        # The batch programs of other shards take nothing from interactive programs.
+        speed = cache_tokens = 0.0
+        for load in self._pool.loads:
+            fraction = load.handle.share.select_class(is_batch=False).fraction
+            speed += fraction * load.spec.speed
+            cache_tokens += fraction * load.spec.cache_tokens
+        self._admission.total_speed = self._monitor.shares.total_speed = speed or ASSUMED_SPEC.speed
         self._monitor.shares.cache_tokens = cache_tokens
 
     def _predict_speed(self) -> float:
         """Return the shard's speed once the hosts know its claim, which a burst can have raised."""
-        claim, speed = self._slots.used_count / max(len(self._pool.loads), 1), 0.0
+        slot_count, speed = self._slots.used_count - self._slots.batch_count, 0.0
+        claim = slot_count / max(len(self._pool.loads), 1)
         for load in self._pool.loads:
-            share = load.handle.share
-            fraction = (claim + 1) / (claim + share.other_slot_count + share.shard_count)
+            share = load.handle.share.select_class(is_batch=False)
+            fraction = compute_fraction(claim, share.other_slot_count, share.shard_count)
             speed += load.spec.speed * max(fraction, share.fraction)
         return speed or self._admission.total_speed
 

@@ -54,7 +54,8 @@ def estimate_promotion_us(spec: EngineSpec, prompt_tokens: int, cached_tokens: i
 def estimate_overflow_us(load: EngineLoad) -> float:
     """Return the expected cost of promoting the bound calls that exceed the engine's cache."""
     call_count, tokens = load.count_own_calls(), load.context_tokens - load.other_tokens
-    occupancy = (tokens + load.handle.share.other_tokens) * load.token_share
+    share = load.handle.share
+    occupancy = (tokens + share.other_tokens - share.other_spare_tokens) * load.token_share
     if not call_count or occupancy <= 1:
         return 0.0
     call_us = estimate_promotion_us(load.spec, tokens // call_count, 0)
@@ -105,6 +106,7 @@ class PromotionCosts:
         self.shard_count = max(share.shard_count for share in shares)
         """The most shards that share one of the engines."""
         self._equal_engine_count = sum(1 / share.shard_count for share in shares)
+        self._other_batch_count = sum(s.other_batch_slot_count / s.shard_count for s in shares)
         self._speeds: dict[int, list[float]] = defaultdict(lambda: [0.0, 0.0])
         """By context length, the shard's speed with its fractions, and with equal fractions."""
         for spec, share in zip(self._specs, shares, strict=True):
@@ -163,7 +165,7 @@ class PromotionCosts:
         """
         slot_count = (1 + OUTPUT_ALLOWANCE) * slots.get_engine_limit() * self._equal_engine_count
         slot_count += count_slots(self._context_tokens) + (self.shard_count > 1)
-        slot_count += slots.batch_count
+        slot_count += slots.batch_count + self._other_batch_count
         min_tokens = min(prompt_tokens + 1, max(self._speeds))
         speeds = (item for tokens, item in self._speeds.items() if tokens >= min_tokens)
         speed, equal_speed = map(sum, zip(*speeds, strict=True))

@@ -1,7 +1,7 @@
 """The hard limit on programs with an open call, from which the progress bound follows."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 from plas.policy.interface import Rejection
 from plas.policy.tenants import LightestRejection, Tenant
@@ -34,7 +34,7 @@ def count_slots(context_tokens: int) -> float:
     return math.ceil(SLOT_FRACTIONS * ratio) / SLOT_FRACTIONS
 
 
-def _compute_part(share: EngineShare, engine_limit: int) -> float:
+def _compute_part(share: EngineShare, engine_limit: float) -> float:
     """Return the shard's part of an engine's slots, without those that other shards still hold.
 
     Half of the free slots are divided equally, so that a busy shard leaves a quiet one enough for a
@@ -42,7 +42,8 @@ def _compute_part(share: EngineShare, engine_limit: int) -> float:
     """
     free_part = max(1 - (share.own_slot_count + share.other_slot_count) / engine_limit, 0.0)
     part = share.fraction + free_part / 2 * (1 / share.shard_count - share.fraction)
-    return min(part, 1 - share.other_slot_count / engine_limit)
+    part = min(part, 1 - share.other_slot_count / engine_limit)
+    return max(part, 1 / SLOT_FRACTIONS / engine_limit)
 
 
 class ActiveSlots:
@@ -53,8 +54,8 @@ class ActiveSlots:
     """
 
     def __init__(self, limits: Limits) -> None:
-        self.engine_count = 0.0
-        """A shared engine counts in part."""
+        self.engine_count = self.batch_engine_count = 0.0
+        """A shared engine counts in part. Each class divides it by its own claims."""
         self.used_count = 0.0
         self.batch_count = 0.0
         """The part of `used_count` that batch programs hold, which counts against no other."""
@@ -64,10 +65,15 @@ class ActiveSlots:
         """By tenant and whether the programs are batch programs."""
         self._lightest_rejection = LightestRejection(RETRY_AFTER_S)
 
-    def apply_shares(self, shares: Iterable[EngineShare]) -> None:
-        engine_limit = self.get_engine_limit()
-        parts = (_compute_part(share, engine_limit) for share in shares)
-        self.engine_count = sum(max(part, 1 / SLOT_FRACTIONS / engine_limit) for part in parts)
+    def apply_shares(self, shares: Sequence[EngineShare]) -> None:
+        limit = self.get_engine_limit()
+        self.engine_count = sum(_compute_part(s.select_class(False), limit) for s in shares)
+        self.batch_engine_count = sum(
+            _compute_part(share.select_class(True), BATCH_SLOT_SHARE * limit)
+            if share.shard_count > 1
+            else 1.0
+            for share in shares
+        )
 
     def get_engine_limit(self) -> int:
         """`plas reload` can change the result."""
@@ -77,7 +83,7 @@ class ActiveSlots:
         return self._limits.active_programs_per_engine * (self.engine_count or 1)
 
     def get_batch_limit(self) -> float:
-        return BATCH_SLOT_SHARE * self.get_limit()
+        return BATCH_SLOT_SHARE * self.get_engine_limit() * (self.batch_engine_count or 1)
 
     def get_max_programs(self) -> float:
         """Return the most programs with an open call. A loss of engines can leave too many."""

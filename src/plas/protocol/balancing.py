@@ -35,6 +35,8 @@ class PoolReport(msgspec.Struct, array_like=True, gc=False):
     """For each variant with recent calls, the number of engines that these would fill."""
     former_variants: dict[str, float] = {}
     """For each variant that no engine lists any more, the model seconds that its calls may wait."""
+    batch_demand: float = 0.0
+    """How many engines the batch calls would fill. `demands` omits them."""
 
 
 class ShardReport(msgspec.Struct, array_like=True, gc=False):

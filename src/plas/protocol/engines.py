@@ -379,7 +379,7 @@ class EngineShare(Report):
     """The part of an engine that one shard has. Without this report, it has the whole engine."""
 
     fraction: float = 1.0
-    """Of the limit on active programs and of the time for promoted calls. They add up to 1."""
+    """Of the time for promoted calls. The shards' fractions add up to 1."""
     shard_count: int = 1
     is_borrowed: bool = False
     """Another shard is the engine's primary shard, which counts it in the statistics."""
@@ -390,6 +390,33 @@ class EngineShare(Report):
     """The sum of the other shards' `PoolClaim.slot_count`."""
     own_slot_count: float = 0.0
     """The shard's claim from which the host has computed `fraction`."""
+    other_spare_call_count: int = 0
+    other_spare_tokens: int = 0
+    """The parts of `other_call_count` and `other_tokens` in the excess and batch classes."""
+    other_batch_slot_count: float = 0.0
+    own_batch_slot_count: float = 0.0
+    """The parts of the two claims that batch programs hold."""
+
+    def select_class(self, is_batch: bool) -> "EngineShare":
+        """Return the share if only batch programs had claims, or only interactive ones."""
+        own_count, other_count = self.own_batch_slot_count, self.other_batch_slot_count
+        if not is_batch:
+            if not (own_count or other_count):
+                return self
+            own_count = self.own_slot_count - own_count
+            other_count = self.other_slot_count - other_count
+        return EngineShare(
+            self.engine,
+            compute_fraction(own_count, other_count, self.shard_count),
+            self.shard_count,
+            other_slot_count=other_count,
+            own_slot_count=own_count,
+        )
+
+
+def compute_fraction(own_slot_count: float, other_slot_count: float, shard_count: int) -> float:
+    """Divide an engine by the shards' claims, to each of which one slot is added."""
+    return (own_slot_count + 1) / (own_slot_count + other_slot_count + shard_count)
 
 
 WHOLE_ENGINE = EngineShare(0)
@@ -493,6 +520,8 @@ class PoolClaim(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """Its slots of active programs, over its engines. It sets `EngineShare.fraction`."""
     fleet_engine_count: int = 0
     """The model's engines that can serve, as far as the shard knows."""
+    batch_slot_count: float = 0.0
+    """The part of `slot_count` that batch programs hold."""
 
 
 class CommandFrame(Message):

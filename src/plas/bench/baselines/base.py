@@ -64,8 +64,8 @@ class BaselinePolicy(ABC):
         """A baseline uses a shared engine as if it were its own."""
         return
 
-    def claim_slots(self, now: float) -> float:
-        return self._program_count
+    def claim_slots(self, now: float) -> tuple[float, float]:
+        return self._program_count, 0.0
 
     def check_admission(
         self, tenant: str, is_retry: bool, now: float, is_batch: bool = False

@@ -6,7 +6,8 @@ from collections.abc import Callable
 from plas.engine.host.group import EngineGroup
 from plas.engine.host.shared_engine import SharedEngine
 from plas.engine.interface import ShareableEngine
-from plas.protocol.engines import EngineShare
+from plas.protocol.engines import EngineShare, compute_fraction
+from plas.protocol.priority import SPARE_CLASSES
 
 
 class HostedEngine:
@@ -116,25 +117,33 @@ class HostedEngine:
             self._shared = None
 
     def _report_shares(self) -> None:
-        """Divide the engine by the shards' claims, to each of which one slot is added."""
         groups = [group for group in self.assigned_groups if group in self._groups]
         primary = next((group for group in groups if group.is_available), None)
-        claims = {group: group.get_claim(self.engine.spec.model).slot_count for group in groups}
-        total_claim = sum(claims.values())
-        call_counts, tokens = Counter[EngineGroup](), Counter[EngineGroup]()
+        claims = {group: group.get_claim(self.engine.spec.model) for group in groups}
+        slot_count = sum(claim.slot_count for claim in claims.values())
+        batch_slot_count = sum(claim.batch_slot_count for claim in claims.values())
+        call_counts, tokens, spare_counts, spare_tokens = (Counter[EngineGroup]() for _ in range(4))
         for attempt_id, view in self._shared.views_by_attempt.items() if self._shared else ():
+            dispatch = view.group.dispatches[attempt_id]
             call_counts[view.group] += 1
-            tokens[view.group] += view.group.dispatches[attempt_id].prompt_tokens
-        call_count, total_tokens = call_counts.total(), tokens.total()
+            tokens[view.group] += dispatch.prompt_tokens
+            if dispatch.priority.get_class() in SPARE_CLASSES:
+                spare_counts[view.group] += 1
+                spare_tokens[view.group] += dispatch.prompt_tokens
         for group, claim in claims.items():
+            other_slot_count = slot_count - claim.slot_count
             share = EngineShare(
                 self._index,
-                (claim + 1) / (total_claim + len(groups)),
+                compute_fraction(claim.slot_count, other_slot_count, len(groups)),
                 shard_count=len(groups),
                 is_borrowed=group is not (primary or groups[0]),
-                other_call_count=call_count - call_counts[group],
-                other_tokens=total_tokens - tokens[group],
-                other_slot_count=total_claim - claim,
-                own_slot_count=claim,
+                other_call_count=call_counts.total() - call_counts[group],
+                other_tokens=tokens.total() - tokens[group],
+                other_slot_count=other_slot_count,
+                own_slot_count=claim.slot_count,
+                other_spare_call_count=spare_counts.total() - spare_counts[group],
+                other_spare_tokens=spare_tokens.total() - spare_tokens[group],
+                other_batch_slot_count=batch_slot_count - claim.batch_slot_count,
+                own_batch_slot_count=claim.batch_slot_count,
             )
             group.set_share(share)

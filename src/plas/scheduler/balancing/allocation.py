@@ -1,6 +1,6 @@
 """Which shards have each engine of one model, and how loaded that leaves both."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from operator import attrgetter
 from statistics import fmean
 
@@ -22,9 +22,13 @@ class Allocation:
         self.primary_shards: dict[str, ShardAddress] = {}
         """By engine name. It lacks an engine whose primary shard has not reported it."""
         self.demands = {shard: pool.demands for shard, pool in pools.items()}
+        self.batch_demands = {s: p.batch_demand for s, p in pools.items() if p.batch_demand}
+        self.counts_batch = False
+        """Whether pressures and loads include `batch_demands`."""
         self.variant_needs = {shard: pool.variant_needs for shard, pool in pools.items()}
         self.orders: list[Order] = []
-        self._pressures: dict[ShardAddress, dict[int, float]] = {}
+        self._pressures: dict[tuple[ShardAddress, bool], dict[int, float]] = {}
+        """By shard and `counts_batch`."""
         for shard, pool in pools.items():
             for engine in pool.engines:
                 self.engines[engine.name] = engine
@@ -46,12 +50,23 @@ class Allocation:
         if shards is None:
             return
         for shard in (*shards, order.target or order.shard):
-            self._pressures.pop(shard, None)
+            self._pressures.pop((shard, False), None)
+            self._pressures.pop((shard, True), None)
         if order.target in self.names_by_shard:
             self._attach_engine(name, order.target, order.is_primary)
         elif order.target is None and order.shard in shards and len(shards) > 1:
             shards.remove(order.shard)
             del self.names_by_shard[order.shard][name]
+
+    def iterate_classes(self) -> Iterator[bool]:
+        """Count only interactive calls in the first iteration, and batch calls too in the second.
+
+        An engine that only batch calls fill is thus spare for interactive calls, and an idle one
+        for both.
+        """
+        for self.counts_batch in (False, True) if self.batch_demands else (False,):
+            yield self.counts_batch
+        self.counts_batch = False
 
     def has_longest_context(self, shard: ShardAddress) -> bool:
         return bool(self._list_names(shard, self.context_tokens))
@@ -94,13 +109,15 @@ class Allocation:
 
     def _get_pressures(self, shard: ShardAddress) -> dict[int, float]:
         """Return the pressure of each of `PoolReport.demands` for which the shard has an engine."""
-        if shard not in self._pressures:
-            self._pressures[shard] = {
-                tokens: demand / sum(1 / len(self.shards_by_name[name]) for name in names)
+        if (key := (shard, self.counts_batch)) not in self._pressures:
+            batch_demand = self.batch_demands.get(shard, 0.0) * self.counts_batch
+            self._pressures[key] = {
+                tokens: (demand + batch_demand * (not tokens))
+                / sum(1 / len(self.shards_by_name[name]) for name in names)
                 for tokens, demand in self.demands[shard].items()
                 if (names := self._list_names(shard, tokens))
             }
-        return self._pressures[shard]
+        return self._pressures[key]
 
     def _attach_engine(self, name: str, shard: ShardAddress, is_primary: bool) -> None:
         if name not in self.names_by_shard[shard]:

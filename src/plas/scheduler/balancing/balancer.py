@@ -68,7 +68,8 @@ class ModelPlanner:
         self._move_primaries(allocation, slot_map, now)
         lend_missing_engines(allocation, self._can_reach)
         lend_variant_engines(allocation, self._can_reach)
-        lend_spare_engines(allocation, self._can_reach)
+        for _ in allocation.iterate_classes():
+            lend_spare_engines(allocation, self._can_reach)
         end_loans(allocation, self._list_old_loans(allocation, now))
         self._recent_orders |= dict.fromkeys(allocation.orders, now)
         return allocation.orders

@@ -117,15 +117,21 @@ def end_loans(allocation: Allocation, loans: Iterable[tuple[str, ShardAddress]])
         if need in needs or len(allocation.orders) >= MAX_ORDER_COUNT:
             continue  # A shard that needs one engine also needs the less loaded ones of that kind.
         allocation.apply_order(order := Order(shard, name))
-        limit = max(RETURN_PRESSURE, RETURN_RATIO * allocation.compute_load(name))
+        needs_capacity = [_is_needed(allocation, name, shard) for _ in allocation.iterate_classes()]
         variants = allocation.engines[name].variants
         if variants and not set(variants).isdisjoint(allocation.list_lacking_variants(shard)):
             allocation.apply_order(Order(shard, name, shard))
-        elif allocation.has_longest_context(shard) and all(
-            allocation.compute_overload(shard, context_tokens, limit) <= limit
-            for context_tokens in allocation.demands[shard]
-        ):
+        elif allocation.has_longest_context(shard) and not any(needs_capacity):
             allocation.orders.append(order)
         else:
             allocation.apply_order(Order(shard, name, shard))
             needs.add(need)
+
+
+def _is_needed(allocation: Allocation, name: str, shard: ShardAddress) -> bool:
+    """Return whether `shard`, which `allocation` shows without the engine `name`, is too full."""
+    limit = max(RETURN_PRESSURE, RETURN_RATIO * allocation.compute_load(name))
+    return any(
+        allocation.compute_overload(shard, context_tokens, limit) > limit
+        for context_tokens in allocation.demands[shard]
+    )

@@ -40,17 +40,12 @@ class EngineSharing:
         self._pools = pools
         self._limits = limits
         self._demands: dict[str, dict[int, float]] = {}
+        self._batch_demands: dict[str, float] = {}
         self._variant_demands: dict[str, dict[str, float]] = {}
 
     def update_claims(self, now: float) -> None:
         """Set what the next heartbeats tell the hosts."""
-        self._hosts.claims = {
-            pool.model: PoolClaim(
-                pool.policy.claim_slots(now) / max(len(pool.engines.usable), 1),
-                max(pool.engines.fleet.engine_count, len(pool.engines.usable)),
-            )
-            for pool in self._pools
-        }
+        self._hosts.claims = {pool.model: _build_claim(pool, now) for pool in self._pools}
 
     def handle_new_engine(self, engine: EngineHandle) -> None:
         summary = self._summaries.get(engine.spec.model, ModelSummary())
@@ -71,7 +66,11 @@ class EngineSharing:
         else:  # The shard that names the fleet's model needs an engine of it.
             self._demands = {model: {} for model in (ANY_MODEL, *engines_by_model)}
         reports = {
-            model: PoolReport(list(map(self._describe_engine, engines_by_model[model])), demands)
+            model: PoolReport(
+                list(map(self._describe_engine, engines_by_model[model])),
+                demands,
+                batch_demand=self._batch_demands.get(model, 0.0),
+            )
             for model, demands in self._demands.items()
             if engines_by_model[model] or not self._pools.is_attaching(now)
         }
@@ -119,10 +118,17 @@ class EngineSharing:
         return min(tokens, limit_tokens)
 
     def _average_demands(self, pool: ModelPool, engines: list[EngineHandle]) -> dict[int, float]:
-        previous = self._demands.get(pool.model, {})
+        """Return the demands of the interactive calls, and update that of the batch calls."""
+        calls, previous = _list_scheduled_calls(pool), self._demands.get(pool.model, {})
+        batch_calls = [call for call in calls if call.program.is_batch]
+        self._batch_demands[pool.model] = _average(
+            self._count_engines(batch_calls, engines) if engines else 0.0,
+            self._batch_demands.get(pool.model, 0.0),
+        )
+        calls = [call for call in calls if not call.program.is_batch]
         return {
-            tokens: DEMAND_WEIGHT * demand + (1 - DEMAND_WEIGHT) * previous.get(tokens, 0.0)
-            for tokens, demand in self._measure_demands(pool, engines).items()
+            tokens: _average(demand, previous.get(tokens, 0.0))
+            for tokens, demand in self._measure_demands(calls, engines).items()
         }
 
     def _count_variant_needs(self, pool: ModelPool, engines: list[EngineHandle]) -> dict[str, int]:
@@ -132,16 +138,16 @@ class EngineSharing:
                 calls_by_variant[call.record.variant].append(call)
         previous, demands = self._variant_demands.get(pool.model, {}), {}
         for name in sorted(previous.keys() | calls_by_variant.keys()):
-            demand = DEMAND_WEIGHT * self._count_engines(calls_by_variant[name], engines)
-            demand += (1 - DEMAND_WEIGHT) * previous.get(name, 0.0)
+            demand = self._count_engines(calls_by_variant[name], engines)
+            demand = _average(demand, previous.get(name, 0.0))
             if demand > MIN_VARIANT_DEMAND:
                 demands[name] = demand
         self._variant_demands[pool.model] = demands
         return {name: math.ceil(demand) for name, demand in demands.items()}
 
-    def _measure_demands(self, pool: ModelPool, engines: list[EngineHandle]) -> dict[int, float]:
-        """Batch calls take whatever is idle, so their engines count as spare and can be lent."""
-        calls = [call for call in _list_scheduled_calls(pool) if not call.program.is_batch]
+    def _measure_demands(
+        self, calls: list[OpenCall], engines: list[EngineHandle]
+    ) -> dict[int, float]:
         demands, shorter_tokens = {}, 0
         for tokens in sorted(set(map(self._get_context_tokens, engines))):
             if shorter_tokens:
@@ -161,6 +167,20 @@ class EngineSharing:
         return max(
             len(calls) / call_count, sum(call.prompt_tokens for call in calls) / cache_tokens
         )
+
+
+def _average(demand: float, previous_average: float) -> float:
+    return DEMAND_WEIGHT * demand + (1 - DEMAND_WEIGHT) * previous_average
+
+
+def _build_claim(pool: ModelPool, now: float) -> PoolClaim:
+    engine_count = len(pool.engines.usable)
+    interactive_count, batch_count = pool.policy.claim_slots(now)
+    return PoolClaim(
+        (interactive_count + batch_count) / max(engine_count, 1),
+        max(pool.engines.fleet.engine_count, engine_count),
+        batch_count / max(engine_count, 1),
+    )
 
 
 def _list_scheduled_calls(pool: ModelPool) -> list[OpenCall]:
