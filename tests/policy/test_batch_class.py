@@ -180,7 +180,22 @@ def test_batch_calls_leave_step_time_for_their_outputs():
     decode_s = (
         len(submit_reasoning_calls(fleet, "b")) * cost_model.compute_decode_ps(51_000, 1) / 1e12
     )
-    assert decode_s / cost_model.step_overhead_s == pytest.approx(1.63, abs=0.1)
+    assert decode_s / cost_model.step_overhead_s == pytest.approx(1.6, abs=0.1)
+
+
+@pytest.mark.parametrize(("batch_load", "step_ratio"), [(0.1, 2.58), (0.21, 2.74), (0.3, 2.9)])
+def test_step_limit_rises_with_the_long_term_load_of_batch_programs(batch_load, step_ratio):
+    fleet = PlasFleet(1)
+    for index in range(1, 2001):
+        call = submit_batch_call(fleet, f"b{index}", 100)
+        fleet.add_service(call.program, int(batch_load * 10e6))
+        fleet.finish_call(call)
+        fleet.run_pass(10 * index)
+    successor = PlasFleet(1)
+    successor.policy.restore_state(fleet.policy.save_state(), 0)
+    for item in (fleet, successor):
+        priority = item.priorities[submit_batch_call(item, "last", 100)]
+        assert priority.step_ratio == pytest.approx(step_ratio, abs=0.01)
 
 
 def test_batch_calls_that_have_only_started_admit_no_backlog():

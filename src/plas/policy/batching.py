@@ -41,6 +41,8 @@ MIN_ATTEMPT_S = 8.0
 """An engine keeps a request for at least this long before it returns the request to the shard."""
 RESERVED_CACHE_SHARE = 0.28
 """Background requests leave this share of the cache to the contexts of programs between calls."""
+SPARE_RESERVED_CACHE_SHARE = 0.2
+"""The same for excess and batch requests, which would otherwise find no cache at a peak."""
 
 SequenceLimit = Annotated[int, msgspec.Meta(ge=1, le=MAX_NUM_SEQS)]
 TokenBudget = Annotated[int, msgspec.Meta(ge=MAX_NUM_SEQS, le=MAX_STEP_TOKENS)]
@@ -184,5 +186,6 @@ def compute_reserved_tokens(level: int, last_running_level: int, cache_tokens: i
     If fewer would, the request preempts the last running one if it ranks before it, or else waits.
     Without a reserve, deferred background requests pin the whole cache and every follow-up misses.
     """
-    is_background = level >= BACKGROUND_LEVEL or last_running_level >= BACKGROUND_LEVEL
-    return int(RESERVED_CACHE_SHARE * cache_tokens) if is_background else 0
+    level = max(level, last_running_level)
+    share = SPARE_RESERVED_CACHE_SHARE if level >= EXCESS_LEVEL else RESERVED_CACHE_SHARE
+    return int(share * cache_tokens) if level >= BACKGROUND_LEVEL else 0

@@ -44,6 +44,8 @@ class SavedState(msgspec.Struct):
     demand: DemandAverages = msgspec.field(default_factory=DemandAverages)
     minority_scale: SavedScale | None = None
     lateness: float = 0.0
+    batch_us: float = 0.0
+    capacity_us: float = 0.0
 
 
 class LoadMonitor:
@@ -65,12 +67,18 @@ class LoadMonitor:
         """The recent calls within the scale, and those whose program was beyond its target."""
         self._lateness = 0.0
         """How far, from 0 to 1, their ratio has lowered the scale. It falls over `HISTORY_S`."""
+        self._batch_us = self._capacity_us = 0.0
+        """The service of batch programs, and the engines' time, decaying over `HISTORY_S`."""
         self.set_parameters(parameters, has_store=False)
 
     def set_parameters(self, parameters: PlasParameters, has_store: bool) -> None:
         self._parameters, self._has_store = parameters, has_store
         self.admission.max_queue_load = parameters.max_queue_load
         self.slowdown_target = parameters.compute_slowdown_target(self._relaxation)
+
+    def compute_batch_load(self) -> float:
+        """Return the share of the engines' time that batch programs have had in the long term."""
+        return self._capacity_us and self._batch_us / self._capacity_us
 
     def get_scale_us(self, state: ProgramState) -> float:
         return self.scale.scale_us if state.is_in_majority else self._minority_scale_us
@@ -93,7 +101,9 @@ class LoadMonitor:
         """Load counts this model's service. The scale, like priority, counts that of all models."""
         service_us, total_us = call.member.service_us, call.program.attained_service_us
         new_us, tenant = service_us - state.counted_service_us, state.tenant
-        if not call.program.is_batch:
+        if call.program.is_batch:
+            self._batch_us += new_us
+        else:
             self.demand.service_us += new_us
             self.scale.add_service(state.counted_total_us, total_us, new_us)
             if not state.is_in_majority:
@@ -115,6 +125,9 @@ class LoadMonitor:
         admission, parameters = self.admission, self._parameters
         self.tenants.update(elapsed_s, overflow_us, self.scale.mean_us)
         self.batch_tenants.update(elapsed_s, 0.0, self.scale.mean_us)
+        decay = math.exp(-elapsed_s / HISTORY_S)
+        self._batch_us *= decay
+        self._capacity_us = decay * self._capacity_us + 1e6 * elapsed_s * admission.total_speed
         admission.update()
         limit_share = admission.queue_load / admission.compute_limit()
         self._relaxation = update_relaxation(self._relaxation, limit_share, elapsed_s)
@@ -158,6 +171,8 @@ class LoadMonitor:
             demand=self.demand.averages,
             minority_scale=self._minority_scale.save_state(),
             lateness=self._lateness,
+            batch_us=self._batch_us,
+            capacity_us=self._capacity_us,
         )
         return msgspec.msgpack.encode(state)
 
@@ -173,6 +188,7 @@ class LoadMonitor:
         self.admission.peak_foreground_rate = saved.peak_foreground_rate
         self.demand.averages = saved.demand
         self._lateness = saved.lateness
+        self._batch_us, self._capacity_us = saved.batch_us, saved.capacity_us
         self.set_parameters(self._parameters, self._has_store)
         # A measurement before all engines have attached would mistake the load for an overload.
         self._measured_at, self.next_measure_at = now, now + MEASURE_INTERVAL_S

@@ -17,22 +17,32 @@ from plas.protocol.priority import BATCH, EXCESS, Priority, PriorityClass
 
 RESERVED_SLOT_SHARE = 1 / 16
 """Streams leave this share of a real server's slots free, because they cannot be aborted."""
-BATCH_MARGIN = 0.2
+BATCH_MARGINS = (0.15, 0.47)
 STORE_BATCH_MARGIN = -0.6
 EXCESS_MARGIN = 1.42
 """These calls may lengthen steps by this many overheads beyond `slowdown_target`."""
+BATCH_LOADS = (0.17, 0.25)
+"""The margin rises within this range of the batch programs' long-term load. A small load finds
+enough capacity in the troughs, whereas the backlog of a large one would outlast them."""
+HELD_MARGIN = 0.4
+"""A first or cached batch call binds up to this far beyond its step limit, and its engine holds it
+until a step has room. An engine knows its steps better, and keeps the context meanwhile."""
 MIN_STEP_RATIO = 1.2
 MAX_WATERMARK = 1.0
-"""A program's first call can fill the cache. It is often the last, and has nothing to lose."""
-CACHED_CONTEXT_WEIGHT = 12
-"""A cached call can exceed `restore_watermark` by this multiple of its own share of the cache.
-Small contexts are thus paused first, and large ones seldom need a recompute."""
+"""A first call has no context to lose, and a cached one would lose its context by waiting."""
+RESTORE_MARGIN = 0.12
+"""Any other call binds up to this far above `restore_watermark`."""
 MAX_OUTPUT_SHARE = 0.4
 """Expected outputs take at most this share of the cache, because they can be twice as long."""
 STORE_HEADROOM = 0.2
 """Over a store, these calls stay this far below `restore_watermark`."""
 MAX_DEADLINE_WEIGHT = 0.25
 """Over a store, they avoid an engine above this, whose calls have little slack."""
+
+
+def _interpolate(value: float, inputs: tuple[float, float], outputs: tuple[float, float]) -> float:
+    share = min(max((value - inputs[0]) / (inputs[1] - inputs[0]), 0.0), 1.0)
+    return outputs[0] + share * (outputs[1] - outputs[0])
 
 
 class SparePlacement:
@@ -93,19 +103,32 @@ class SparePlacement:
         )
 
     def _get_step_ratio(self, priority_class: PriorityClass) -> float:
-        batch_margin = STORE_BATCH_MARGIN if self._has_store else BATCH_MARGIN
-        margin = EXCESS_MARGIN if priority_class is EXCESS else batch_margin
+        if priority_class is EXCESS:
+            margin = EXCESS_MARGIN
+        elif self._has_store:
+            margin = STORE_BATCH_MARGIN
+        else:
+            margin = _interpolate(self._monitor.compute_batch_load(), BATCH_LOADS, BATCH_MARGINS)
         return max(self._parameters.slowdown_target + margin, MIN_STEP_RATIO)
 
-    def _compute_watermark(self, call: OpenCall, load: EngineLoad, is_cached: bool) -> float:
-        """Return the share of the cache that all contexts of `load` may take with `call`."""
+    def _compute_watermark(self, recomputes: bool) -> float:
+        """Return the share of the cache that all contexts of an engine may take with a call."""
         restore_watermark = self._parameters.restore_watermark
         if self._has_store:
             return restore_watermark - STORE_HEADROOM
-        if not call.program.attained_service_us:
-            return MAX_WATERMARK
-        own_share = CACHED_CONTEXT_WEIGHT * call.prompt_tokens * load.token_share
-        return min(restore_watermark + own_share * is_cached, MAX_WATERMARK)
+        return (
+            min(restore_watermark + RESTORE_MARGIN, MAX_WATERMARK) if recomputes else MAX_WATERMARK
+        )
+
+    def _has_step_time(
+        self, load: EngineLoad, priority_class: PriorityClass, recomputes: bool
+    ) -> bool:
+        max_step_s = self._get_step_ratio(priority_class) * load.overhead_s
+        growth_s = load.spare_output_tokens * load.context_token_s
+        if priority_class is BATCH and not (recomputes or self._has_store):
+            # An engine holds calls by its present steps, which long outputs still lengthen.
+            max_step_s += max(HELD_MARGIN * load.overhead_s - growth_s, 0.0)
+        return load.compute_total_step_s() + growth_s < max_step_s
 
     def _can_return(
         self, call: OpenCall, load: EngineLoad | None, priority_class: PriorityClass
@@ -122,7 +145,8 @@ class SparePlacement:
     ) -> bool:
         if load.is_reserved or (self._has_store and load.deadline_weight > MAX_DEADLINE_WEIGHT):
             return False
-        expects_others = bool(self._monitor.tenants.by_name)
+        share = load.handle.share
+        expects_others = bool(self._monitor.tenants.by_name) or share.shard_count > 1
         call_count = load.call_count + load.spare_call_count
         # Other requests, and streams on a small server, leave one slot if anybody can need it.
         reserved_count = max(
@@ -131,14 +155,13 @@ class SparePlacement:
         reserved_count *= not load.spec.can_preempt
         if call_count >= max(load.slot_count - reserved_count, 1) or load.excludes_call(call):
             return False
-        if call_count == load.other_call_count:
+        if call_count == load.other_call_count + load.other_spare_call_count:
             return True
         if expects_others and load.spare_output_tokens * load.token_share > MAX_OUTPUT_SHARE:
             return False
         tokens = load.context_tokens + load.spare_tokens + call.prompt_tokens
         tokens += load.spare_output_tokens + predict_output_tokens(call)
-        max_step_s = self._get_step_ratio(priority_class) * load.overhead_s
-        max_step_s -= load.spare_output_tokens * load.context_token_s
-        return tokens * load.token_share < self._compute_watermark(call, load, is_cached) and (
-            not expects_others or load.compute_total_step_s() < max_step_s
+        recomputes = call.program.attained_service_us > 0 and not is_cached
+        return tokens * load.token_share < self._compute_watermark(recomputes) and (
+            not expects_others or self._has_step_time(load, priority_class, recomputes)
         )

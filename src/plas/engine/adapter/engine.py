@@ -331,26 +331,25 @@ class ServerEngine:
             self.reports.append(attempt.build_progress(now))
 
     def _send_requests(self, now: float) -> None:
-        requests, held_level = self.requests, math.inf
+        requests, is_behind_held = self.requests, False
+        attempts = (*self._waiting.values(), *(item.attempt for item in requests.spare.values()))
+        self._pacer.allowed_step_s = max(item.scheduling.allowed_step_s for item in attempts)
         for attempt in sorted(self._waiting.values(), key=_get_rank):
             if attempt.conversation is None or attempt.needs_grant():
                 continue
             is_suspended = attempt.dispatch.attempt_id in self._suspended_ids
             if is_suspended or is_excluded_by_reserve(attempt, requests):
                 continue
-            level = attempt.scheduling.level
-            if held_level < batching.EXCESS_LEVEL <= level:
-                return
             if attempt.scheduling.token_interval_s < math.inf:
                 cache_tokens = self.spec.cache_tokens
                 for victim in select_displaced_attempts(requests, attempt, cache_tokens, now):
                     self._finish_attempt(victim, "aborted", "a call of a higher class arrived", now)
             if not (requests.has_free_slot() or self._preempt_request(attempt, now)):
                 return
-            if self._pacer.admit_request(attempt, now, is_behind_held=held_level < math.inf):
+            if self._pacer.admit_request(attempt, now, is_behind_held=is_behind_held):
                 self._send_request(attempt, attempt.conversation, now)
             else:
-                held_level, self.next_event_at = min(held_level, level), now + PACING_INTERVAL_S
+                is_behind_held, self.next_event_at = True, now + PACING_INTERVAL_S
 
     def _preempt_request(self, attempt: Attempt, now: float) -> bool:
         """Return whether a slot has been freed for `attempt`, which requires a promotion (P5)."""

@@ -18,12 +18,20 @@ MAX_SPARE_PREFILL_S = 0.1
 foreground request that arrives later are then long for only a moment."""
 MAX_CACHED_HOLD_S = 1.0
 """The server can evict the context of a held request, and a recompute costs more than it saves."""
+MAX_DEBT_S = 0.5
+"""Prefills that need no credit lower it to no less than minus this."""
 
 
 class Pacer:
     def __init__(self, requests: OpenRequests, cache_tokens: int) -> None:
         self._requests = requests
         self._cache_tokens = cache_tokens
+        self.allowed_step_s = 0.0
+        """The highest `Request.allowed_step_s` of the server's attempts, which the owner sets.
+
+        Excess and batch requests lengthen every step, which would otherwise leave no budget to a
+        background request, and so to none behind it.
+        """
         self._credit_s = 0.0
         self._credit_limit_s = 0.0
         """The prefill time of the request that is being held, so that idle time saves nothing."""
@@ -38,6 +46,7 @@ class Pacer:
         requests, request = self._requests, attempt.scheduling
         is_foreground = request.token_interval_s < math.inf
         if is_foreground or not requests.by_attempt or batching.is_overdue(request, now):
+            self._charge_prefill(attempt, now)
             return True
         if request.level >= batching.EXCESS_LEVEL:
             prefill_s = sum(map(requests.predict_prefill_s, requests.prefilling.values()))
@@ -46,6 +55,7 @@ class Pacer:
         match = requests.cache.match_prompt(attempt.dispatch, now)
         is_cached = 2 * match.cached_tokens > match.prompt_tokens
         if is_cached and now - attempt.arrived_at >= MAX_CACHED_HOLD_S:
+            self._charge_prefill(attempt, now)
             return True
         return (
             not is_behind_held
@@ -64,22 +74,36 @@ class Pacer:
         """Deduct the prefill of `request` and return True, unless the credit does not cover it."""
         requests = self._requests
         step_s = requests.predict_decode_step_s()
-        _, budget_s = batching.plan_prefill([request], self._find_step_limit_s(), step_s, now)
-        self._credit_s += self._credit_rate * (now - self._updated_at)
-        self._credit_s, self._updated_at = min(self._credit_s, self._credit_limit_s), now
+        step_limit_s = max(self._find_step_limit_s(), self.allowed_step_s)
+        _, budget_s = batching.plan_prefill([request], step_limit_s, step_s, now)
+        self._update_credit(now)
         if budget_s == math.inf:
             self._credit_s = self._credit_limit_s = 0.0
             return True
         self._credit_rate = budget_s / (step_s + budget_s)
-        prefill_s = requests.calibration.predict_prefill_s(
-            match.cached_tokens, match.prompt_tokens - match.cached_tokens
-        )
+        prefill_s = self._predict_prefill_s(match)
         if not budget_s or self._credit_s + ADVANCE_STEPS * budget_s < prefill_s:
             self._credit_limit_s = prefill_s
             return False
         self._credit_s -= prefill_s
         self._credit_limit_s = max(self._credit_s, 0.0)
         return True
+
+    def _charge_prefill(self, attempt: Attempt, now: float) -> None:
+        """Count an unpaced prefill against `allowed_step_s`, which no lateness lowers."""
+        if self.allowed_step_s:
+            self._update_credit(now)
+            match = self._requests.cache.match_prompt(attempt.dispatch, now)
+            min_credit_s = min(self._credit_s, -MAX_DEBT_S)
+            self._credit_s = max(self._credit_s - self._predict_prefill_s(match), min_credit_s)
+
+    def _update_credit(self, now: float) -> None:
+        self._credit_s += self._credit_rate * (now - self._updated_at)
+        self._credit_s, self._updated_at = min(self._credit_s, self._credit_limit_s), now
+
+    def _predict_prefill_s(self, match: PromptMatch) -> float:
+        new_tokens = match.prompt_tokens - match.cached_tokens
+        return self._requests.calibration.predict_prefill_s(match.cached_tokens, new_tokens)
 
     def _find_step_limit_s(self) -> float:
         limit_s = math.inf
