@@ -1,14 +1,12 @@
-"""Workloads and a bound for journal/spare-capacity.md.
+"""Workloads and a fluid model for journal/spare-capacity.md.
 
 python spare_capacity.py generate NAME ENGINE_COUNT SEED FILE
-python spare_capacity.py bound FILE
+python spare_capacity.py fluid FILE MAX_STEP_RATIO [START_S END_S]
 
-`generate` writes three periods at load 0.60, in which `flood-0` is the probe tenant. `bound`
-prints a lower bound of the batch's mean completion time if interactive work always goes first.
+`generate` writes three periods at load 0.60, in which `flood-0` is the probe tenant. `fluid`
+prints the batch's mean completion time without recomputes and with known program sizes.
 """
 
-import heapq
-import json
 import sys
 from pathlib import Path
 
@@ -19,10 +17,7 @@ from plas.bench.outcomes import compute_program_cost
 from plas.bench.scenarios.catalog import SCENARIOS, STEADY_RATE, Scenario, Stream
 from plas.bench.scenarios.generator import GeneratedWorkload
 from plas.bench.scenarios.programs import LogNormal, Population, ProgramDistribution
-from plas.bench.workload import WorkloadProgram, write_workload
-
-UTILIZATION = 2 / 3
-"""Steps then take three times as long as on an idle engine."""
+from plas.bench.workload import read_workload, scan_workload, write_workload
 
 
 def build_bursts(duty_share, burst_count):
@@ -50,35 +45,42 @@ def generate_flood(name, engine_count, seed, path):
     write_workload(Path(path), workload.generate_programs(), workload.metadata)
 
 
-def print_bound(path):
-    """Serve the batch by shortest remaining work, with a perfect cache, in steps of 1 s."""
-    rows = [json.loads(line) for line in Path(path).read_text().splitlines()]
-    metadata = rows[0].pop("metadata")
-    scoring, arrivals = metadata["scoring"], []
-    interactive_s = np.zeros(2 * int(scoring["stop_s"]))
-    for program in msgspec.convert(rows, list[WorkloadProgram]):
-        cost, start = compute_program_cost(program), int(program.arrival_s)
-        if program.is_batch:
-            arrivals.append([cost.service_s, program.arrival_s, cost.alone_s])
-        else:
-            duration_s = int(1.5 * cost.alone_s) + 1
-            interactive_s[start : start + duration_s] += cost.service_s / duration_s
-    arrivals.reverse()
-    backlog_s, waiting, completions_s = 0.0, [], []
-    for now, offered_s in enumerate(interactive_s, 1):
-        spare_s = UTILIZATION * metadata["engine_count"] - backlog_s - offered_s
-        backlog_s = max(-spare_s, 0.0)
-        while arrivals and arrivals[-1][1] < now:
-            heapq.heappush(waiting, arrivals.pop())
-        while waiting and spare_s >= waiting[0][0]:
-            remaining_s, arrival_s, alone_s = heapq.heappop(waiting)
-            spare_s -= remaining_s
-            if scoring["start_s"] <= arrival_s < scoring["end_s"]:
-                completions_s.append(max(now - arrival_s, alone_s))
-        if waiting and spare_s > 0:
-            waiting[0][0] -= spare_s
-    print(f"{np.mean(completions_s):.0f} s")
+def describe_program(program):
+    """Return its service, its pauses, and its steps' overhead, all in seconds."""
+    cost = compute_program_cost(program)
+    calls = [msgspec.structs.replace(call, delay_s=0.0) for call in program.calls]
+    busy_s = compute_program_cost(msgspec.structs.replace(program, calls=calls)).alone_s
+    pause_s = max(cost.alone_s - busy_s, 0.0)
+    return cost.service_s, pause_s, max(busy_s - cost.service_s, busy_s / 2)
+
+
+def print_fluid_model(path, max_ratio, *window):
+    """All engines are one fluid with an unlimited cache, whose steps take 1 / (1 - utilization).
+
+    Interactive programs go first, and then the batch programs with the least remaining service.
+    """
+    max_ratio, metadata = float(max_ratio), scan_workload(Path(path)).metadata
+    start_s, end_s = map(float, window or (metadata.scoring.start_s, metadata.scoring.end_s))
+    rows = [(p.arrival_s, p.is_batch, *describe_program(p)) for p in read_workload(Path(path))]
+    arrival_s, is_batch, service_s, pause_s, overhead_s = np.array(rows).T
+    remaining, finish_s = np.ones(len(rows)), np.zeros(len(rows))
+    scored = (is_batch == 1) & (start_s <= arrival_s) & (arrival_s < end_s)
+    now = 0.0
+    while remaining[scored].any():
+        now += 1
+        live = np.flatnonzero((arrival_s < now - 0.5) & (remaining > 0))
+        live = live[np.lexsort((remaining[live] * service_s[live], is_batch[live]))]
+        for ratio in np.arange(1.0, max_ratio + 0.005, 0.01):
+            rates = 1 / (pause_s[live] + ratio * overhead_s[live])
+            demands = np.minimum(rates, remaining[live]) * service_s[live]
+            capacity = metadata.get_engine_count() * (1 - 1 / ratio)
+            if demands.sum() <= capacity:
+                break
+        shares = np.clip((capacity - np.cumsum(demands)) / demands + 1, 0, 1)
+        remaining[live] = np.maximum(remaining[live] - shares * rates, 0)
+        finish_s[live] = now - 0.5
+    print(f"{np.mean((finish_s - arrival_s)[scored]):.0f} s")
 
 
 if __name__ == "__main__":
-    {"generate": generate_flood, "bound": print_bound}[sys.argv[1]](*sys.argv[2:])
+    {"generate": generate_flood, "fluid": print_fluid_model}[sys.argv[1]](*sys.argv[2:])
