@@ -69,8 +69,13 @@ def observe_policy():
 def sample_engines(simulation):
     """Add one sample of the pinned cache, and of the step time that batch work could have used."""
     now, engines = simulation._now, simulation.group.engines.values()
-    interval, queue = service_s[int(now // INTERVAL_S)], next(iter(simulation.shard.pools)).policy._queue
-    waiting_count = sum(map(len, queue._spare_queues.values())) + len(simulation._clients._unadmitted)
+    interval, queue = (
+        service_s[int(now // INTERVAL_S)],
+        next(iter(simulation.shard.pools)).policy._queue,
+    )
+    waiting_count = sum(map(len, queue._spare_queues.values())) + len(
+        simulation._clients._unadmitted
+    )
     interval.update(samples=1, waiting=waiting_count / len(engines), backlogged=waiting_count > 0)
     interval["queued"] += queue.call_count / len(engines)
     for engine in engines:
@@ -80,11 +85,15 @@ def sample_engines(simulation):
         interval["decoding"] += scheduler.batch.decode_count / len(engines)
 
 
+def compute_mean_s(outcomes, stop_s):
+    return np.mean([(o.finish_s or stop_s) - o.arrival_s for o in outcomes] or [0])
+
+
 def print_programs(name, outcomes, stop_s):
     if not outcomes:
         return
     rows = [times_s[outcome.program_id] for outcome in outcomes]
-    total_s = np.mean([(o.finish_s or stop_s) - o.arrival_s for o in outcomes])
+    total_s = compute_mean_s(outcomes, stop_s)
     admission_s = [
         row.get("admitted_at", stop_s) - outcome.arrival_s
         for row, outcome in zip(rows, outcomes, strict=True)
@@ -147,12 +156,12 @@ def main():
     short = [o for o in interactive if o.call_count <= 20]
     slowdowns = [((o.finish_s or scoring.stop_s) - o.arrival_s) / o.alone_s for o in short] or [0]
     batch = [outcome for outcome in scored if outcome.is_batch]
-    mean_s = np.mean([(o.finish_s or scoring.stop_s) - o.arrival_s for o in batch] or [0])
+    mean_s = compute_mean_s(batch, scoring.stop_s)
     print(
         f"batch {mean_s:.1f} s, short p50 {np.median(slowdowns):.2f}",
         f"p99 {np.quantile(slowdowns, 0.99):.2f}, {sum(o.refusal_count > 0 for o in interactive)}",
         f"rejected, longest wait {max(o.max_wait_s for o in scored):.0f} s,",
-        f"interactive mean {np.mean([(o.finish_s or scoring.stop_s) - o.arrival_s for o in interactive] or [0]):.0f} s,",
+        f"interactive mean {compute_mean_s(interactive, scoring.stop_s):.0f} s,",
         f"{result.cpu_s:.0f} CPU s",
     )
     print_programs("evaluations", [o for o in batch if o.call_count == 1], scoring.stop_s)

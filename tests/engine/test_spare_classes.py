@@ -102,19 +102,14 @@ def test_background_request_gets_the_step_time_of_batch_requests():
     assert list(harness.open_requests) == [1, 2, 3]
 
 
-def test_foreground_prefills_use_the_step_time_of_batch_requests():
-    harness = Harness(max_num_seqs=128)
-    harness.dispatch_call(1, priority=Priority(1.01, 0.0))
+def test_held_batch_requests_are_sent_smallest_first():
+    harness = Harness(max_num_seqs=8)
+    for attempt_id, token_count in enumerate([20_000, 12_000, 8000], 1):
+        prompt = pack_segment(attempt_id, token_count)
+        harness.dispatch_call(attempt_id, prompt=prompt, priority=BATCH_PRIORITY)
     harness.generate_tokens(1, 1)
-    harness.dispatch_call(2, priority=BATCH_PRIORITY)
-    harness.dispatch_call(3, prompt=pack_segment(3, 30_000), priority=Priority(1.01, 0.0))
-    for attempt_id in (2, 3):
-        harness.generate_tokens(attempt_id, 1)
-    harness.dispatch_call(4, prompt=pack_segment(4, 4000), priority=BATCH_PRIORITY)
-    assert 4 not in harness.open_requests
-    for _ in range(10):
-        harness.advance_time(0.1)
-    assert 4 in harness.open_requests
+    harness.advance_time(0.1)
+    assert list(harness.open_requests) == [1, 3]
 
 
 def test_started_batch_stream_keeps_its_slot():

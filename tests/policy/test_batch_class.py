@@ -183,14 +183,56 @@ def test_batch_calls_leave_step_time_for_their_outputs():
     assert decode_s / cost_model.step_overhead_s == pytest.approx(1.6, abs=0.1)
 
 
-@pytest.mark.parametrize(("batch_load", "step_ratio"), [(0.1, 2.58), (0.21, 2.74), (0.3, 2.9)])
-def test_step_limit_rises_with_the_long_term_load_of_batch_programs(batch_load, step_ratio):
+def build_fleet_with_history(batch_load):
     fleet = PlasFleet(1)
     for index in range(1, 2001):
-        call = submit_batch_call(fleet, f"b{index}", 100)
+        call = submit_batch_call(fleet, f"earlier{index}", 100)
         fleet.add_service(call.program, int(batch_load * 10e6))
         fleet.finish_call(call)
+        fleet.remove_program(call.program)
         fleet.run_pass(10 * index)
+    return fleet
+
+
+@pytest.mark.parametrize(("batch_load", "is_bound"), [(0.1, False), (0.3, True)])
+def test_large_batch_load_restores_contexts_above_the_watermark(batch_load, is_bound):
+    fleet = build_fleet_with_history(batch_load)
+    fleet.submit_call("interactive", 60_000)
+    call = submit_batch_call(fleet, "b", 10_000, service_us=1)
+    assert (call in fleet.bound_engines) == is_bound
+
+
+def test_cached_batch_call_passes_a_queued_call_that_needs_a_recompute():
+    fleet = PlasFleet(1)
+    parent = submit_batch_call(fleet, "cached", 20_000, service_us=200)
+    fleet.finish_call(parent)
+    fleet.submit_call("interactive", 60_000)
+    blocker = fleet.submit_call("blocker", 20_000)
+    uncached = submit_batch_call(fleet, "uncached", 20_000, service_us=100)
+    call = fleet.submit_call("cached", 100, parent)
+    assert not list_bound(fleet, [uncached, call])
+    fleet.finish_call(blocker)
+    fleet.remove_program(blocker.program)
+    fleet.run_pass(1)
+    assert list_bound(fleet, [uncached, call]) == [call]
+
+
+@pytest.mark.parametrize(("delay_s", "is_small_first"), [(1, True), (40, False)])
+def test_first_call_with_a_small_prompt_passes_only_recent_larger_ones(delay_s, is_small_first):
+    fleet = PlasFleet(1)
+    blocker = fleet.submit_call("interactive", 99_000)
+    large = submit_batch_call(fleet, "large", 7000)
+    fleet.run_pass(delay_s)
+    small = submit_batch_call(fleet, "small", 2000)
+    fleet.finish_call(blocker)
+    fleet.remove_program(blocker.program)
+    fleet.run_pass(delay_s + 1)
+    assert list(fleet.bound_engines)[-2:] == ([small, large] if is_small_first else [large, small])
+
+
+@pytest.mark.parametrize(("batch_load", "step_ratio"), [(0.1, 2.58), (0.21, 2.74), (0.3, 2.9)])
+def test_step_limit_rises_with_the_long_term_load_of_batch_programs(batch_load, step_ratio):
+    fleet = build_fleet_with_history(batch_load)
     successor = PlasFleet(1)
     successor.policy.restore_state(fleet.policy.save_state(), 0)
     for item in (fleet, successor):

@@ -41,8 +41,12 @@ MIN_ATTEMPT_S = 8.0
 """An engine keeps a request for at least this long before it returns the request to the shard."""
 RESERVED_CACHE_SHARE = 0.28
 """Background requests leave this share of the cache to the contexts of programs between calls."""
-SPARE_RESERVED_CACHE_SHARE = 0.2
-"""The same for excess and batch requests, which would otherwise find no cache at a peak."""
+BATCH_RESERVED_CACHE_SHARE = 0.2
+"""The same for batch requests, which would otherwise find no cache at a peak."""
+TOKEN_DELAY_S = 0.006
+MAX_SIZE_DELAY_S = 90.0
+"""A batch program's first call queues as if it had arrived later by the first value per prompt
+token, and at most by the second. Small prompts first lower a burst's mean wait."""
 
 SequenceLimit = Annotated[int, msgspec.Meta(ge=1, le=MAX_NUM_SEQS)]
 TokenBudget = Annotated[int, msgspec.Meta(ge=MAX_NUM_SEQS, le=MAX_STEP_TOKENS)]
@@ -129,6 +133,10 @@ def compute_level(request: Request[HandleT], attained_service_us: int, output_to
     return FIRST_LEVELS[request.priority.deferred_class] + int(4 * doublings)
 
 
+def compute_size_delay_s(prompt_tokens: int) -> float:
+    return min(TOKEN_DELAY_S * prompt_tokens, MAX_SIZE_DELAY_S)
+
+
 def compute_step_limit_s(request: Request[HandleT], output_tokens: int, now: float) -> float:
     """Return the longest step that keeps the decoding `request` on its slowdown target."""
     interval_s = request.token_interval_s
@@ -187,5 +195,5 @@ def compute_reserved_tokens(level: int, last_running_level: int, cache_tokens: i
     Without a reserve, deferred background requests pin the whole cache and every follow-up misses.
     """
     level = max(level, last_running_level)
-    share = SPARE_RESERVED_CACHE_SHARE if level >= EXCESS_LEVEL else RESERVED_CACHE_SHARE
+    share = BATCH_RESERVED_CACHE_SHARE if level >= BATCH_LEVEL else RESERVED_CACHE_SHARE
     return int(share * cache_tokens) if level >= BACKGROUND_LEVEL else 0

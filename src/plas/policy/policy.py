@@ -235,8 +235,13 @@ class PlasPolicy:
         if priority_class in SPARE_CLASSES:
             # A young program goes on while its context is cached, as it would in the foreground.
             is_cached = cached and priority_class is EXCESS and is_young
-            key = -math.inf if is_cached else call.program.attained_service_us
+            key = self._spare_placement.compute_queue_key(call, priority_class, now)
+            key = -math.inf if is_cached else key
         self._queue_call(call, priority_class, key, is_young, now)
+        if priority_class is BATCH and cached is not None:
+            self._queue.update_restriction(
+                call, self._spare_placement.get_restriction(call, cached)
+            )
         if has_timed_out:
             self._queue.require_promotion(call)
         elif cached is not None and priority_class is BACKGROUND and state.call_count == 1:
@@ -406,9 +411,9 @@ class PlasPolicy:
     ) -> Priority:
         monitor, weight = self._monitor, state.tenant.relative_weight
         if state.is_batch:
-            return self._spare_placement.build_priority(BATCH, weight)
+            return self._spare_placement.build_priority(BATCH, state.tenant)
         if monitor.shares.is_above_share(state.tenant, is_young):
-            return self._spare_placement.build_priority(EXCESS, weight)
+            return self._spare_placement.build_priority(EXCESS, state.tenant)
         target, scale_us = monitor.slowdown_target, monitor.get_scale_us(state)
         if self._placement.has_store:  # All calls are then ordered by deadline.
             branch_times = state.get_branch_times(call)
@@ -497,10 +502,9 @@ class PlasPolicy:
 
     def _serve_queue(self, priority_class: PriorityClass, now: float) -> None:
         blocked: set[Restriction] = set()
-        while (
-            () not in blocked
-            and (call := self._queue.get_first(priority_class, blocked)) is not None
-        ):
+        while (() not in blocked or priority_class is BATCH) and (
+            call := self._queue.get_first(priority_class, blocked)
+        ) is not None:
             priority = self._update_priority(call, priority_class, now)
             if (new_class := priority.get_class()).value > priority_class.value:
                 # Its siblings have added service, or its tenant has begun to flood.
@@ -518,7 +522,7 @@ class PlasPolicy:
                 self._queue.move_call(call, new_class, key)
                 continue
             if load is None:
-                restriction = self._pool.get_restriction(call)
+                restriction = self._spare_placement.get_restriction(call, cached)
                 if not self._queue.update_restriction(call, restriction):
                     blocked.add(restriction)
                 continue

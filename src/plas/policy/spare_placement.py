@@ -5,44 +5,50 @@ journal/spare-capacity.md has what each rule gains.
 
 import math
 
-from plas.policy.batching import SLACK_HORIZON_STEPS
+from plas.policy.batching import SLACK_HORIZON_STEPS, compute_size_delay_s
 from plas.policy.call_queue import CallQueue
 from plas.policy.contexts import get_program_state, predict_output_tokens
-from plas.policy.engines import EngineLoad, EnginePool
+from plas.policy.engines import EngineLoad, EnginePool, Restriction
 from plas.policy.load_monitor import LoadMonitor
 from plas.policy.parameters import PlasParameters
 from plas.policy.prefix_index import PrefixIndex
+from plas.policy.tenants import Tenant
 from plas.policy.views import OpenCall
 from plas.protocol.priority import BATCH, EXCESS, Priority, PriorityClass
 
 RESERVED_SLOT_SHARE = 1 / 16
 """Streams leave this share of a real server's slots free, because they cannot be aborted."""
-BATCH_MARGINS = (0.15, 0.47)
+STEP_MARGINS = {BATCH: (0.15, 0.47), EXCESS: (0.15, 1.42)}
 STORE_BATCH_MARGIN = -0.6
-EXCESS_MARGIN = 1.42
-"""These calls may lengthen steps by this many overheads beyond `slowdown_target`."""
+"""These calls may lengthen steps by this many overheads beyond `slowdown_target`. The margin rises
+with the class's intensity, which goes from 0 to 1 within one of the next two ranges."""
 BATCH_LOADS = (0.17, 0.25)
-"""The margin rises within this range of the batch programs' long-term load. A small load finds
-enough capacity in the troughs, whereas the backlog of a large one would outlast them."""
+"""The batch programs' long-term share of the engines' time. A small load finds enough capacity in
+the troughs, whereas the backlog of a large one would outlast them."""
+EXCESS_SHARES = (0.6, 0.85)
+"""The tenant's share of all service. Short steps for a small rest would idle most of the fleet."""
 HELD_MARGIN = 0.4
 """A first or cached batch call binds up to this far beyond its step limit, and its engine holds it
 until a step has room. An engine knows its steps better, and keeps the context meanwhile."""
 MIN_STEP_RATIO = 1.2
 MAX_WATERMARK = 1.0
-"""A first call has no context to lose, and a cached one would lose its context by waiting."""
+"""A program's first call can fill the cache. It is often the last, and has nothing to lose."""
+CACHED_CONTEXT_WEIGHT = 12
+"""A cached call can exceed `restore_watermark` by this multiple of its own share of the cache.
+Small contexts are thus paused first, and large ones seldom need a recompute."""
+CACHED_MARGIN = 0.3
 RESTORE_MARGIN = 0.12
-"""Any other call binds up to this far above `restore_watermark`."""
+MAX_QUEUED_COUNT = 4
+"""At full intensity, the watermarks of cached and uncached batch calls are higher by these shares.
+They fall again as up to this many interactive calls per engine wait."""
+FIRST_CALL_KEY = -1e11
+"""Its sum with any time is below every attained service."""
 MAX_OUTPUT_SHARE = 0.4
 """Expected outputs take at most this share of the cache, because they can be twice as long."""
 STORE_HEADROOM = 0.2
 """Over a store, these calls stay this far below `restore_watermark`."""
 MAX_DEADLINE_WEIGHT = 0.25
 """Over a store, they avoid an engine above this, whose calls have little slack."""
-
-
-def _interpolate(value: float, inputs: tuple[float, float], outputs: tuple[float, float]) -> float:
-    share = min(max((value - inputs[0]) / (inputs[1] - inputs[0]), 0.0), 1.0)
-    return outputs[0] + share * (outputs[1] - outputs[0])
 
 
 class SparePlacement:
@@ -60,9 +66,25 @@ class SparePlacement:
     def set_parameters(self, parameters: PlasParameters, has_store: bool) -> None:
         self._parameters, self._has_store = parameters, has_store
 
-    def build_priority(self, priority_class: PriorityClass, weight: float) -> Priority:
-        step_ratio = self._get_step_ratio(priority_class)
+    def build_priority(self, priority_class: PriorityClass, tenant: Tenant) -> Priority:
+        step_ratio, weight = (
+            self._compute_step_ratio(priority_class, tenant),
+            tenant.relative_weight,
+        )
         return Priority(deferred_class=priority_class, weight=weight, step_ratio=step_ratio)
+
+    @staticmethod
+    def compute_queue_key(call: OpenCall, priority_class: PriorityClass, now: float) -> float:
+        """Order calls by attained service, and batch calls without any by arrival and size."""
+        if call.program.attained_service_us or priority_class is EXCESS:
+            return call.program.attained_service_us
+        return FIRST_CALL_KEY + now + compute_size_delay_s(call.prompt_tokens)
+
+    def get_restriction(self, call: OpenCall, cached: EngineLoad | None) -> Restriction:
+        """A cached batch call queues for its engine, which can have room for it and no other."""
+        if call.program.is_batch and cached is not None and self._pool.is_eligible(call, cached):
+            return (cached.spec.name,)
+        return self._pool.get_restriction(call)
 
     def place_arrival(
         self, call: OpenCall, cached: EngineLoad | None, priority_class: PriorityClass
@@ -102,33 +124,42 @@ class SparePlacement:
             priority_class is BATCH and self._queue.has_calls(EXCESS)
         )
 
-    def _get_step_ratio(self, priority_class: PriorityClass) -> float:
-        if priority_class is EXCESS:
-            margin = EXCESS_MARGIN
-        elif self._has_store:
+    def _compute_intensity(self, priority_class: PriorityClass, tenant: Tenant) -> float:
+        low, high = BATCH_LOADS if priority_class is BATCH else EXCESS_SHARES
+        share = (
+            self._monitor.compute_batch_load() if priority_class is BATCH else tenant.usage_share
+        )
+        return min(max((share - low) / (high - low), 0.0), 1.0)
+
+    def _compute_step_ratio(self, priority_class: PriorityClass, tenant: Tenant) -> float:
+        low, high = STEP_MARGINS[priority_class]
+        margin = low + (high - low) * self._compute_intensity(priority_class, tenant)
+        if self._has_store and priority_class is BATCH:
             margin = STORE_BATCH_MARGIN
-        else:
-            margin = _interpolate(self._monitor.compute_batch_load(), BATCH_LOADS, BATCH_MARGINS)
         return max(self._parameters.slowdown_target + margin, MIN_STEP_RATIO)
 
-    def _compute_watermark(self, recomputes: bool) -> float:
-        """Return the share of the cache that all contexts of an engine may take with a call."""
-        restore_watermark = self._parameters.restore_watermark
-        if self._has_store:
-            return restore_watermark - STORE_HEADROOM
-        return (
-            min(restore_watermark + RESTORE_MARGIN, MAX_WATERMARK) if recomputes else MAX_WATERMARK
+    def _compute_limits(
+        self, call: OpenCall, load: EngineLoad, priority_class: PriorityClass, is_cached: bool
+    ) -> tuple[float, float]:
+        """Return the step time and the share of the cache that `load` may reach with `call`."""
+        tenant, watermark = (
+            get_program_state(call.member).tenant,
+            self._parameters.restore_watermark,
         )
-
-    def _has_step_time(
-        self, load: EngineLoad, priority_class: PriorityClass, recomputes: bool
-    ) -> bool:
-        max_step_s = self._get_step_ratio(priority_class) * load.overhead_s
         growth_s = load.spare_output_tokens * load.context_token_s
-        if priority_class is BATCH and not (recomputes or self._has_store):
-            # An engine holds calls by its present steps, which long outputs still lengthen.
-            max_step_s += max(HELD_MARGIN * load.overhead_s - growth_s, 0.0)
-        return load.compute_total_step_s() + growth_s < max_step_s
+        step_s = self._compute_step_ratio(priority_class, tenant) * load.overhead_s - growth_s
+        if self._has_store:
+            return step_s, watermark - STORE_HEADROOM
+        intensity = self._compute_intensity(BATCH, tenant) if priority_class is BATCH else 0.0
+        # An engine holds calls by its present steps, which long outputs still lengthen.
+        held_s = intensity * max(HELD_MARGIN * load.overhead_s - growth_s, 0.0)
+        if not call.program.attained_service_us:
+            return step_s + held_s, MAX_WATERMARK
+        intensity *= max(1 - self._queue.call_count / len(self._pool.loads) / MAX_QUEUED_COUNT, 0.0)
+        if not is_cached:
+            return step_s, min(watermark + intensity * RESTORE_MARGIN, MAX_WATERMARK)
+        watermark += CACHED_CONTEXT_WEIGHT * call.prompt_tokens * load.token_share
+        return step_s + held_s, min(watermark + intensity * CACHED_MARGIN, MAX_WATERMARK)
 
     def _can_return(
         self, call: OpenCall, load: EngineLoad | None, priority_class: PriorityClass
@@ -161,7 +192,7 @@ class SparePlacement:
             return False
         tokens = load.context_tokens + load.spare_tokens + call.prompt_tokens
         tokens += load.spare_output_tokens + predict_output_tokens(call)
-        recomputes = call.program.attained_service_us > 0 and not is_cached
-        return tokens * load.token_share < self._compute_watermark(recomputes) and (
-            not expects_others or self._has_step_time(load, priority_class, recomputes)
+        max_step_s, watermark = self._compute_limits(call, load, priority_class, is_cached)
+        return tokens * load.token_share < watermark and (
+            not expects_others or load.compute_total_step_s() < max_step_s
         )

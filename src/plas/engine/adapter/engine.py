@@ -82,7 +82,12 @@ class Server(Protocol):
 
 
 def _get_rank(attempt: Attempt) -> tuple[int, float]:
-    return attempt.scheduling.level, attempt.arrived_at
+    request = attempt.scheduling
+    if request.level == batching.BATCH_LEVEL:  # Its program has no attained service.
+        return request.level, attempt.arrived_at + batching.compute_size_delay_s(
+            request.prompt_tokens
+        )
+    return request.level, attempt.arrived_at
 
 
 class ServerEngine:

@@ -18,8 +18,6 @@ MAX_SPARE_PREFILL_S = 0.1
 foreground request that arrives later are then long for only a moment."""
 MAX_CACHED_HOLD_S = 1.0
 """The server can evict the context of a held request, and a recompute costs more than it saves."""
-MAX_DEBT_S = 0.5
-"""Prefills that need no credit lower it to no less than minus this."""
 
 
 class Pacer:
@@ -46,7 +44,6 @@ class Pacer:
         requests, request = self._requests, attempt.scheduling
         is_foreground = request.token_interval_s < math.inf
         if is_foreground or not requests.by_attempt or batching.is_overdue(request, now):
-            self._charge_prefill(attempt, now)
             return True
         if request.level >= batching.EXCESS_LEVEL:
             prefill_s = sum(map(requests.predict_prefill_s, requests.prefilling.values()))
@@ -55,7 +52,6 @@ class Pacer:
         match = requests.cache.match_prompt(attempt.dispatch, now)
         is_cached = 2 * match.cached_tokens > match.prompt_tokens
         if is_cached and now - attempt.arrived_at >= MAX_CACHED_HOLD_S:
-            self._charge_prefill(attempt, now)
             return True
         return (
             not is_behind_held
@@ -76,34 +72,21 @@ class Pacer:
         step_s = requests.predict_decode_step_s()
         step_limit_s = max(self._find_step_limit_s(), self.allowed_step_s)
         _, budget_s = batching.plan_prefill([request], step_limit_s, step_s, now)
-        self._update_credit(now)
+        self._credit_s += self._credit_rate * (now - self._updated_at)
+        self._credit_s, self._updated_at = min(self._credit_s, self._credit_limit_s), now
         if budget_s == math.inf:
             self._credit_s = self._credit_limit_s = 0.0
             return True
         self._credit_rate = budget_s / (step_s + budget_s)
-        prefill_s = self._predict_prefill_s(match)
+        prefill_s = requests.calibration.predict_prefill_s(
+            match.cached_tokens, match.prompt_tokens - match.cached_tokens
+        )
         if not budget_s or self._credit_s + ADVANCE_STEPS * budget_s < prefill_s:
             self._credit_limit_s = prefill_s
             return False
         self._credit_s -= prefill_s
         self._credit_limit_s = max(self._credit_s, 0.0)
         return True
-
-    def _charge_prefill(self, attempt: Attempt, now: float) -> None:
-        """Count an unpaced prefill against `allowed_step_s`, which no lateness lowers."""
-        if self.allowed_step_s:
-            self._update_credit(now)
-            match = self._requests.cache.match_prompt(attempt.dispatch, now)
-            min_credit_s = min(self._credit_s, -MAX_DEBT_S)
-            self._credit_s = max(self._credit_s - self._predict_prefill_s(match), min_credit_s)
-
-    def _update_credit(self, now: float) -> None:
-        self._credit_s += self._credit_rate * (now - self._updated_at)
-        self._credit_s, self._updated_at = min(self._credit_s, self._credit_limit_s), now
-
-    def _predict_prefill_s(self, match: PromptMatch) -> float:
-        new_tokens = match.prompt_tokens - match.cached_tokens
-        return self._requests.calibration.predict_prefill_s(match.cached_tokens, new_tokens)
 
     def _find_step_limit_s(self) -> float:
         limit_s = math.inf

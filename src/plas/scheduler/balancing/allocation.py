@@ -58,15 +58,17 @@ class Allocation:
             shards.remove(order.shard)
             del self.names_by_shard[order.shard][name]
 
-    def iterate_classes(self) -> Iterator[bool]:
+    def iterate_classes(self) -> Iterator[None]:
         """Count only interactive calls in the first iteration, and batch calls too in the second.
 
         An engine that only batch calls fill is thus spare for interactive calls, and an idle one
         for both.
         """
-        for self.counts_batch in (False, True) if self.batch_demands else (False,):
-            yield self.counts_batch
-        self.counts_batch = False
+        yield
+        if self.batch_demands:
+            self.counts_batch = True
+            yield
+            self.counts_batch = False
 
     def has_longest_context(self, shard: ShardAddress) -> bool:
         return bool(self._list_names(shard, self.context_tokens))
