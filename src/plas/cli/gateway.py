@@ -16,7 +16,6 @@ import uvloop
 from plas.cli.node_config import load_node_config
 from plas.gateway.server import build_gateway, listen, serve
 from plas.runtime.config import ClusterConfig
-from plas.runtime.garbage_collection import retain_free_heap
 from plas.runtime.reload import start_reloading
 from plas.runtime.tuning import tune_interpreter
 
@@ -62,7 +61,6 @@ async def _run_gateway(config: ClusterConfig, arguments: argparse.Namespace) -> 
         gateway.owners.cells.own_link.directory.listener_id = _build_listener_id(addresses, ports)
     logger.info("listening on %s", ", ".join(addresses))
     tune_interpreter()
-    retain_free_heap()
     await serve(gateway, drain_requested, [run_monitor() for run_monitor in gateway.monitors])
 
 

@@ -16,7 +16,6 @@ from plas.protocol.wire import ToScheduler
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.garbage_collection import (
     collect_discarded_objects,
-    retain_free_heap,
 )
 from plas.runtime.ports import join_address
 from plas.runtime.reload import start_reloading
@@ -67,7 +66,6 @@ def run(arguments: argparse.Namespace) -> int:
     config = load_node_config(arguments.config, arguments.cell)
     check_listen_address(config, arguments.listen)
     tune_interpreter()
-    retain_free_heap()
     try:
         uvloop.run(_serve(config, arguments))
     except* StorePermanentError as group:

@@ -1,6 +1,7 @@
 """Runs the processes of a local cluster and restarts those that die."""
 
 import logging
+import os
 import signal
 import subprocess
 import time
@@ -18,6 +19,7 @@ from plas.deploy.data_directory import (
 from plas.launcher.log_forwarding import LogForwarder
 from plas.runtime.children import PLAS_COMMAND, spawn_child
 from plas.runtime.config import ConfigError
+from plas.runtime.huge_pages import GLIBC_ENVIRONMENT
 from plas.runtime.reload import STATUS_FILE_VARIABLE, read_reload_status
 
 STOP_TIMEOUT_S = 10.0
@@ -190,6 +192,8 @@ class Supervisor:
         log_path, status_path = self._get_log_path(spec), self._get_status_path(spec)
         status_path.unlink(missing_ok=True)
         environment = {STATUS_FILE_VARIABLE: str(status_path)}
+        if spec.role != "store" and GLIBC_ENVIRONMENT.keys().isdisjoint(os.environ):
+            environment |= GLIBC_ENVIRONMENT
         # The child inherits the mask, so a reload cannot kill it before it has a handler.
         previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
         try:

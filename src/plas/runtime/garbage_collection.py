@@ -6,16 +6,18 @@ from collections.abc import Callable
 
 HEAP_PRIMING_BYTES = 30 * 1024 * 1024
 COLLECTION_INTERVAL_S = 2.0
+COLLECTED_GROWTH_COUNT = 50_000
 
 
-def configure_garbage_collector() -> None:
+def configure_garbage_collector(growth_count: int = COLLECTED_GROWTH_COUNT) -> None:
     """Make collections rare. Call it once the process has started up.
 
     Reference counting frees every per-call object, so a collection finds almost nothing, yet even
     the youngest generation holds most waiting calls. See journal/throughput.md.
+    A collection starts once the tracked objects have grown by `growth_count`.
     """
     gc.freeze()
-    gc.set_threshold(50_000, 20, 100)
+    gc.set_threshold(growth_count, 20, 100)
 
 
 async def collect_discarded_objects(get_discard_count: Callable[[], int]) -> None:

@@ -12,10 +12,14 @@ from pathlib import Path
 
 HUGE_PAGE_MODE_PATH = Path("/sys/kernel/mm/transparent_hugepage/enabled")
 COLLAPSE_INTERVAL_S = 3.0
+PAGE_BYTES = 2 << 20
+MAX_COPY_SHARE = 0.05
 MADV_COLLAPSE = 25
 """It copies the used pages of a range into huge pages. Linux before 6.1 rejects it."""
+GLIBC_ENVIRONMENT = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
+"""With this, glibc's heap grows in huge pages. A process cannot set it for itself."""
 
-_HEAP_MAPPING = re.compile(rb"^(\w+)-(\w+) rw-p 0+ 00:00 0 *(?:\[heap\])?$", re.MULTILINE)
+_ANONYMOUS_MAPPING = re.compile(rb"^(\w+)-(\w+) rw-p 0+ 00:00 0 *$", re.MULTILINE)
 
 
 @functools.cache
@@ -26,11 +30,18 @@ def start_heap_collapse() -> None:
 
 
 def collapse_heap() -> None:
-    """A range that fails, as without a free huge page, only keeps its small pages."""
+    """Collapse the allocator's arenas. A range that fails only keeps its small pages.
+
+    Each copy blocks the page faults of all threads, so copies take a small share of the time.
+    glibc's heap is left out: it holds prompts, and can grow by 100 MB/s.
+    """
     madvise = ctypes.CDLL(None).madvise
-    for bounds in _HEAP_MAPPING.findall(Path("/proc/self/maps").read_bytes()):
+    for bounds in _ANONYMOUS_MAPPING.findall(Path("/proc/self/maps").read_bytes()):
         start, end = (int(bound, 16) for bound in bounds)
-        madvise(ctypes.c_void_p(start), ctypes.c_size_t(end - start), MADV_COLLAPSE)
+        for address in range(start + -start % PAGE_BYTES, end - PAGE_BYTES + 1, PAGE_BYTES):
+            started_s = time.thread_time()
+            madvise(ctypes.c_void_p(address), ctypes.c_size_t(PAGE_BYTES), MADV_COLLAPSE)
+            time.sleep((time.thread_time() - started_s) / MAX_COPY_SHARE)
 
 
 def _repeat_collapse() -> None:

@@ -3,9 +3,9 @@
 Messages, tools and options stay encoded, so the server gets every field in the client's order.
 """
 
-from collections.abc import Iterator
-from contextlib import contextmanager
-from typing import Any
+import functools
+from collections.abc import Callable
+from typing import Any, ParamSpec, TypeVar
 
 import msgspec
 
@@ -28,8 +28,11 @@ MESSAGE_TEMPLATE_TOKENS = 32
 RENDERED_JSON_RATIO = 3
 """A template can print JSON with indentation and with escapes for non-ASCII characters."""
 POINTER_BYTES = 8
-ITEM_OVERHEAD_BYTES = 512
-"""A `msgspec.Raw`, and the views through which it refers to its part."""
+ITEM_OVERHEAD_BYTES = 128
+"""A `msgspec.Raw` and its bytes. A view in their place would count for the garbage collector."""
+
+_P = ParamSpec("_P")
+_ResultT = TypeVar("_ResultT")
 
 
 class InvalidPromptError(Exception):
@@ -106,17 +109,21 @@ class Conversation(msgspec.Struct, gc=False):
         return text in stop if isinstance(stop, list) else text == stop
 
 
-@contextmanager
-def raise_as_invalid_prompt() -> Iterator[None]:
+def raise_as_invalid_prompt(function: Callable[_P, _ResultT]) -> Callable[_P, _ResultT]:
     """Guard a pure function of a client's JSON, so that its errors fail only that call."""
-    try:
-        yield
-    except InvalidPromptError:
-        raise
-    except RecursionError as error:
-        raise InvalidPromptError("the JSON of the request is nested too deeply") from error
-    except Exception as error:
-        raise InvalidPromptError(f"the JSON of the request is invalid: {error}") from error
+
+    @functools.wraps(function)
+    def call_function(*arguments: _P.args, **keywords: _P.kwargs) -> _ResultT:
+        try:
+            return function(*arguments, **keywords)
+        except InvalidPromptError:
+            raise
+        except RecursionError as error:
+            raise InvalidPromptError("the JSON of the request is nested too deeply") from error
+        except Exception as error:
+            raise InvalidPromptError(f"the JSON of the request is invalid: {error}") from error
+
+    return call_function
 
 
 def join_text(content: str | list[dict[str, Any]] | None) -> str:
@@ -158,7 +165,7 @@ def assemble_conversation(
     return build_conversation(extend_prompt(AssembledPrompt(is_vllm), parts), options)
 
 
-@raise_as_invalid_prompt()
+@raise_as_invalid_prompt
 def extend_prompt(base: AssembledPrompt, parts: list[PromptPart]) -> AssembledPrompt:
     """Raises `InvalidPromptError`. The cost depends only on `parts`, unless the chain branches."""
     prompt = msgspec.structs.replace(base, new_bytes=0)
@@ -174,7 +181,7 @@ def extend_prompt(base: AssembledPrompt, parts: list[PromptPart]) -> AssembledPr
     return prompt
 
 
-@raise_as_invalid_prompt()
+@raise_as_invalid_prompt
 def build_conversation(prompt: AssembledPrompt, options: bytes) -> Conversation:
     """Raises `InvalidPromptError`."""
     conversation = Conversation(
@@ -208,16 +215,18 @@ def _append_content(prompt: AssembledPrompt, content: bytes) -> None:
         prompt.needs_adaptation |= outline.source_api is not None
         if outline.role == TOOLS_ROLE:
             tools_count += 1
-            prompt.tools = outline.content if _array_decoder.decode(outline.content) else None
+            prompt.tools = (
+                outline.content.copy() if _array_decoder.decode(outline.content) else None
+            )
         elif memoryview(outline.content)[0] == ord("["):
             content_parts = _content_decoder.decode(outline.content)
             prompt.has_media |= any(item.type != "text" for item in content_parts)
             prompt.has_media_uuid |= any(item.uuid is not None for item in content_parts)
     start = _skip_leading_tools(content, outlines[0]) if tools_count == 1 else 1
-    items = [msgspec.Raw(memoryview(content)[start:-1])] if len(outlines) > tools_count else []
+    items = [msgspec.Raw(content[start:-1])] if len(outlines) > tools_count else []
     if tools_count and start == 1:
         messages = zip(_array_decoder.decode(content), outlines, strict=True)
-        items = [raw for raw, outline in messages if outline.role != TOOLS_ROLE]
+        items = [raw.copy() for raw, outline in messages if outline.role != TOOLS_ROLE]
     prompt.shared_messages += items
     prompt.message_count += len(outlines)
     prompt.message_bytes += sum(map(len, items))

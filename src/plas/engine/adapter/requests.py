@@ -38,7 +38,7 @@ def encode_request(request: Request, info: ServerInfo, tenant_salt: str | None) 
     return b"".join(encode_request_pieces(request, info, tenant_salt))
 
 
-@raise_as_invalid_prompt()
+@raise_as_invalid_prompt
 def encode_request_pieces(
     request: Request, info: ServerInfo, tenant_salt: str | None
 ) -> list[bytes]:
@@ -97,7 +97,7 @@ def encode_request_pieces(
     return pieces
 
 
-@raise_as_invalid_prompt()
+@raise_as_invalid_prompt
 def find_repeated_prefill(request: Request, info: ServerInfo) -> str:
     """Return the prefill with which llama.cpp starts an unstreamed reply, unlike a streamed one.
 

@@ -8,6 +8,9 @@ from typing import Any
 
 from plas.runtime.tuning import tune_interpreter
 
+COLLECTED_GROWTH_COUNT = 400_000
+"""A busy host's streams have 200,000 objects, for which each collection would pause it by 0.1 s."""
+
 logger = logging.getLogger(__name__)
 
 
@@ -38,7 +41,7 @@ async def run_until_stopped(
     loop.add_signal_handler(signal.SIGTERM, terminated.set)
     loop.add_signal_handler(signal.SIGINT, interrupted.set)
     loop.set_exception_handler(handle_exception)
-    tune_interpreter()
+    tune_interpreter(COLLECTED_GROWTH_COUNT)
     futures: list[asyncio.Future[Any]] = [
         *map(asyncio.create_task, (*services, drain_on_request(), interrupted.wait())),
         callback_failure,

@@ -16,15 +16,14 @@ _ENCODED_TYPES = tuple(map(msgspec.json.encode, _ITEM_TYPES))
 _items_decoder = msgspec.json.Decoder(list[msgspec.Raw])
 
 
-def find_input_tools(items: Sequence[EncodedMessage]) -> list[ResponsesTool]:
-    """Only items that contain the name of such a type are decoded. A view can span several."""
+def find_input_tools(items: Sequence[EncodedMessage], body: bytes = b"") -> list[ResponsesTool]:
+    """Only items that contain the name of such a type are decoded. A view can span several.
+
+    A `body` has all `items`, and is faster to search.
+    """
     tools: list[ResponsesTool] = []
-    if (
-        items
-        and isinstance(view := items[0], memoryview)
-        and not _contains_item_type(bytes(view.obj))
-    ):
-        return tools  # The whole body has none.
+    if body and not _contains_item_type(body):
+        return tools
     for index, item in enumerate(items):
         if isinstance(item, memoryview):
             if _contains_item_type(item):

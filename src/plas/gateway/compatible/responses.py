@@ -70,7 +70,8 @@ def decode_request(
     items = restore_history(_list_items(body), history)
     item_format = replace(ITEM_FORMAT, append_item=append_item or references.append_item)
     conversation = Conversation(item_format, items, detect_separator(data))
-    input_tools, listed_tools = find_input_tools(items), body.tools or []
+    whole_body = data if history is None else bytes(history.obj)
+    input_tools, listed_tools = find_input_tools(items, whole_body), body.tools or []
     if input_tools:
         body.tools = [*listed_tools, *input_tools]
     tools = collect_tools(body)
