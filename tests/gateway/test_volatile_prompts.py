@@ -118,3 +118,26 @@ def test_few_programs_change_their_durability_with_the_buffer_share():
     )
     assert later < earlier and len(earlier - later) < 100 and 400 < len(later) < 600
     assert len(list_volatile_roots(0.5, "")) == 1000 and not list_volatile_roots(1.0, "")
+
+
+@pytest.mark.parametrize("is_admitted", [False, True])
+def test_whole_prompt_waits_in_the_request_queue(fleet, is_admitted):
+    jobs = []
+    fleet.gateway.owners.translate_prompt = lambda *job: jobs.append(job)
+    fleet.send("POST", CHAT_PATH, BODY)
+    submit = fleet.owner.receive(calls.Submit)
+    if is_admitted:
+        admit_call(fleet.owner, submit)
+        fleet.owner.send(calls.PromptNeeded(submit.request_id))
+    else:
+        fleet.owner.send(calls.Error(submit.request_id, "base_unknown", ""))
+    wait_until(lambda: jobs)
+    [(body_bytes, translate)] = jobs
+    assert body_bytes > 0.9 * BODY_BYTES
+
+    async def run_job():
+        translate()
+
+    fleet.loop.start(run_job())
+    message = fleet.owner.receive(calls.SupplyPrompt if is_admitted else calls.Submit)
+    assert json.loads(message.content) == MESSAGES

@@ -3,9 +3,15 @@
 import asyncio
 import threading
 from contextlib import ExitStack
+from functools import partial
 from types import SimpleNamespace
 
-from plas.gateway.http.request_queue import MAX_WAIT_S, REQUESTS_PER_ITERATION, RequestQueue
+from plas.gateway.http.request_queue import (
+    MAX_WAIT_S,
+    REQUESTS_PER_ITERATION,
+    TRANSLATED_BYTES_PER_REQUEST,
+    RequestQueue,
+)
 from plas.gateway.http.socket_exchange import SocketExchange
 from plas.protocol import calls
 from tests.gateway.scripted import ScriptedCluster
@@ -39,6 +45,20 @@ def test_burst_starts_in_order_over_several_iterations_without_the_clients_that_
         assert not rejected and not any(exchange.on_disconnect for exchange in exchanges)
 
     asyncio.run(send_burst())
+
+
+def test_whole_prompts_take_several_iterations_and_precede_waiting_requests():
+    async def send_misses():
+        queue, _, started, _ = build_queue()
+        body_bytes = (REQUESTS_PER_ITERATION // 2 - 1) * TRANSLATED_BYTES_PER_REQUEST
+        exchanges = dispatch_requests(queue, REQUESTS_PER_ITERATION + 1)
+        for index in range(5):
+            queue.translate_prompt(body_bytes, partial(started.append, index))
+        for expected in ([], [0, 1], [0, 1, 2, 3], [0, 1, 2, 3, 4, exchanges[-1]]):
+            assert started[REQUESTS_PER_ITERATION:] == expected
+            await asyncio.sleep(0)
+
+    asyncio.run(send_misses())
 
 
 def test_request_is_rejected_only_if_it_would_wait_too_long():

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from copy import copy
 from functools import partial
+from typing import cast
 
 from msgspec.structs import replace
 
@@ -57,6 +58,8 @@ class Owners:
         self.resend_count = 0
         self.reply_count = 0
         self.on_slot_map_change: Callable[[], None] = lambda: None
+        self.translate_prompt: Callable[[int, Callable[[], None]], None] = lambda _, job: job()
+        """Takes the size of a body, and can delay the work on its whole prompt."""
 
     @property
     def slot_map(self) -> SlotMap:
@@ -387,7 +390,14 @@ class Owners:
         self.reply_count += 1
         if type(reply) is calls.TextDeltas:
             self._receive_deltas(reply)
-            return
+        elif _needs_whole_prompt(reply):
+            operation = self._operations_by_id.get(cast(AnyReply, reply).request_id)
+            body_bytes = max(operation.buffered_bytes, operation.retained_bytes) if operation else 0
+            self.translate_prompt(body_bytes, partial(self._handle_reply, reply))
+        else:
+            self._handle_reply(reply)
+
+    def _handle_reply(self, reply: AnyReply | CommandFrame) -> None:
         request_id = reply.request_id  # type: ignore[union-attr]  # Only hosts get commands.
         operation = self._operations_by_id.get(request_id)
         if operation is None:
@@ -489,6 +499,13 @@ class Owners:
         self.cancel(operation)
         submit()
         return True
+
+
+def _needs_whole_prompt(reply: AnyReply | CommandFrame) -> bool:
+    """After a takeover, thousands of these can arrive at once, each for milliseconds of work."""
+    if type(reply) is calls.Error:
+        return reply.code == "base_unknown"
+    return type(reply) is calls.PromptNeeded
 
 
 def _needs_fence(request: Request | ShardRequest) -> bool:

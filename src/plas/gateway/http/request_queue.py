@@ -5,7 +5,7 @@ streams and new connections would wait for seconds. See journal/prompt-path.md.
 """
 
 import asyncio
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Callable
 from functools import partial
 
@@ -13,6 +13,8 @@ from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.http.server import HttpServer
 
 REQUESTS_PER_ITERATION = 16
+TRANSLATED_BYTES_PER_REQUEST = 64 * 1024
+"""Translating this much of a whole prompt takes as long as starting a request."""
 MAX_WAIT_S = 10
 """A request that would wait longer is rejected at once."""
 RETRY_AFTER_S = 1.0
@@ -26,6 +28,15 @@ class RequestQueue:
         """In this iteration."""
         self._arrivals: OrderedDict[Exchange, tuple[int, int]] = OrderedDict()
         """For each request, the `HttpServer.tick` and the queue's length at its arrival."""
+        self._translations: deque[tuple[int, Callable[[], None]]] = deque()
+
+    def translate_prompt(self, body_bytes: int, translate: Callable[[], None]) -> None:
+        """Call `translate`, for a request that has started, before any further request starts."""
+        if self._started_count < REQUESTS_PER_ITERATION:
+            self._add_cost(1 + body_bytes // TRANSLATED_BYTES_PER_REQUEST)
+            translate()
+        else:
+            self._translations.append((body_bytes, translate))
 
     def dispatch(self, exchange: Exchange) -> None:
         server = self._server
@@ -48,14 +59,19 @@ class RequestQueue:
         waited_s = self._server.tick - tick - 1  # The first tick can have been almost over.
         return len(self._arrivals) * waited_s / (queue_length + REQUESTS_PER_ITERATION)
 
-    def _start_request(self, exchange: Exchange) -> None:
+    def _add_cost(self, request_count: int) -> None:
         if not self._started_count:
             asyncio.get_running_loop().call_soon(self._start_iteration)
-        self._started_count += 1
+        self._started_count += request_count
+
+    def _start_request(self, exchange: Exchange) -> None:
+        self._add_cost(1)
         self._handler(exchange)
 
     def _start_iteration(self) -> None:
         self._started_count = 0
+        while self._translations and self._started_count < REQUESTS_PER_ITERATION:
+            self.translate_prompt(*self._translations.popleft())
         while self._arrivals and self._started_count < REQUESTS_PER_ITERATION:
             self._remove_request(exchange := next(iter(self._arrivals)))
             self._start_request(exchange)
