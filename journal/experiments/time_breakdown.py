@@ -181,7 +181,9 @@ def main():
     arguments = parser.parse_args()
     configure_garbage_collector()
     end_s = arguments.periods * PERIOD_S
-    scoring = ScoringWindow(PERIOD_S, end_s - PERIOD_S * (arguments.periods > 2), end_s)
+    scoring = ScoringWindow(
+        PERIOD_S * (arguments.periods > 1), end_s - PERIOD_S * (arguments.periods > 2)
+    )
     if arguments.outage:
         scoring = ScoringWindow(6600, 8400)
     scoring = msgspec.structs.replace(scoring, stop_s=end_s + arguments.drain_s)

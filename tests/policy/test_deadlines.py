@@ -1,11 +1,11 @@
-"""Placement on stock servers that load each other's contexts from a shared store."""
+"""Placement on stock servers that load contexts from a shared store or from their own tier."""
 
 import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from plas.policy.store_model import find_shared_tiers
+from plas.policy.store_model import find_tiers
 from plas.protocol.engines import EngineStatus, Finished
 from plas.protocol.segments import pack_segment
 from plas.protocol.tiers import AGE_BIN_COUNT, LoadProfile, StoredContext, TierEstimate
@@ -15,12 +15,30 @@ LOADS = LoadProfile((1.0,) * AGE_BIN_COUNT, (3e-6,) * AGE_BIN_COUNT)
 SHARED = TierEstimate(True, True, 16, LOADS, LOADS)
 ABSENT = TierEstimate(shared_sample_count=16)
 UNTESTED = TierEstimate()
+LOCAL = TierEstimate(has_local_tier=True, shared_sample_count=16, local=LOADS)
 COMPLETED = Finished(0, 0, 0, 0, 0, "completed", "", b"", "stop", 0, 0, 0, 0)
 
 
 class StoreFleet(PlasFleet):
-    def add_engine(self, index, tiers=SHARED):
-        return super().add_engine(index, 1_000_000, can_preempt=False, tiers=tiers)
+    def __init__(self, engine_count, tiers=SHARED):
+        self._tiers = tiers
+        super().__init__(engine_count)
+
+    def add_engine(self, index, tiers=None):
+        return super().add_engine(index, 1_000_000, can_preempt=False, tiers=tiers or self._tiers)
+
+    def wait_for_binding(self, call):
+        """Return the wait of `call`, during which no bound call ends."""
+        started_at = self.now
+        while call not in self.bound_engines:
+            assert self.now < started_at + 2 * THRESHOLD_S
+            self.run_pass(self.now + 0.5)
+        return self.now - started_at
+
+    def fill_engines(self, name):
+        """Return follow-ups with slack that take 90% of each engine's cache."""
+        parents = self.start_programs(name, 9 * len(self.engines), pause_s=600)
+        return list(map(self.submit_follow_up, parents))
 
     def report_tiers(self, engines, tiers):
         for engine in engines:
@@ -58,12 +76,14 @@ class StoreFleet(PlasFleet):
         ([SHARED, UNTESTED, UNTESTED], True),
         ([SHARED, ABSENT], False),
         ([SHARED, SHARED, ABSENT], True),
+        ([LOCAL, LOCAL, UNTESTED], True),
+        ([LOCAL, UNTESTED], False),
     ],
 )
-def test_store_counts_if_most_servers_that_have_tested_it_use_it(estimates, is_found):
+def test_tier_counts_if_most_servers_use_it(estimates, is_found):
     fleet = StoreFleet(0)
     loads = [fleet.add_engine(*item).policy_state for item in enumerate(estimates)]
-    assert (find_shared_tiers(loads) is not None) == is_found
+    assert (find_tiers(loads) is not None) == is_found
 
 
 @pytest.mark.parametrize(("tiers", "expected_index"), [(SHARED, 1), (ABSENT, 0)])
@@ -94,21 +114,107 @@ def test_server_that_cannot_use_the_store_gets_no_stored_context():
 
 def test_calls_with_slack_leave_cache_for_a_call_without_slack():
     fleet = StoreFleet(1)
-    calls = list(map(fleet.submit_follow_up, fleet.start_programs("p", 9, pause_s=60)))
-    assert list(map(fleet.get_engine_index, calls)) == [0] * 7 + [None] * 2
-    assert fleet.get_engine_index(fleet.submit_call("new", 100_000)) == 0
+    parent = fleet.start_program("waiting", 50_000)
+    assert all(call in fleet.bound_engines for call in fleet.fill_engines("p"))
+    call, new_call = fleet.submit_follow_up(parent), fleet.submit_call("new", 50_000)
+    fleet.run_pass(fleet.now)
+    assert (fleet.get_engine_index(call), fleet.get_engine_index(new_call)) == (None, 0)
 
 
 def test_completion_binds_the_call_with_the_least_slack_at_once():
     fleet = StoreFleet(1)
     long_parent = fleet.start_program("long", service_us=LONG_PROGRAM_US)
-    short_parent, *parents = fleet.start_programs("p", 8, pause_s=60)
-    running = list(map(fleet.submit_follow_up, parents))
+    short_parent = fleet.start_program("short")
+    running = fleet.fill_engines("p")
     long_call, short_call = map(fleet.submit_follow_up, (long_parent, short_parent))
     fleet.run_pass(fleet.now)
     fleet.finish_call(running[0], COMPLETED)
     fleet.run_pass(fleet.now + 0.01)
     assert (fleet.get_engine_index(short_call), fleet.get_engine_index(long_call)) == (0, None)
+
+
+@pytest.mark.parametrize(("wait_s", "expected_id"), [(30, "new"), (0.95 * THRESHOLD_S, "late")])
+def test_due_calls_rank_by_attained_service_until_one_nears_its_promotion(wait_s, expected_id):
+    fleet = StoreFleet(1)
+    running = fleet.fill_engines("p")
+    fleet.add_program("late", age_s=100, delay_s=90, attained_service_us=TYPICAL_PROGRAM_US)
+    calls = [fleet.submit_call("late", 100_000)]
+    fleet.run_pass(fleet.now + wait_s)
+    calls.append(fleet.submit_call("new", 100_000))
+    fleet.finish_call(running[0], COMPLETED)
+    fleet.run_pass(fleet.now)
+    assert [x.program.program_id for x in calls if x in fleet.bound_engines] == [expected_id]
+
+
+def test_fan_out_ranks_behind_a_program_with_more_attained_service():
+    fleet = StoreFleet(1)
+    running = fleet.fill_engines("p")
+    fan_out = [fleet.submit_call("wide", 100_000) for _ in range(60)]
+    single = fleet.submit_call("single", 100_000, service_us=TYPICAL_PROGRAM_US // 10)
+    for call in running:
+        fleet.finish_call(call, COMPLETED)
+    fleet.wait_for_binding(single)
+    assert sum(call in fleet.bound_engines for call in fan_out) < 8
+
+
+def test_long_prefill_waits_until_a_bound_call_has_earned_the_slack_for_it():
+    fleet = StoreFleet(1)
+    long_parent, short_parent = fleet.start_programs("p", 2, pause_s=600)
+    fleet.submit_call("new", 100)
+    long_call = fleet.submit_follow_up(long_parent, 100_000)
+    short_call = fleet.submit_follow_up(short_parent)
+    fleet.run_pass(fleet.now)
+    assert short_call in fleet.bound_engines
+    assert 1 < fleet.wait_for_binding(long_call) < 10
+
+
+def test_late_call_is_not_held_for_calls_that_are_less_late():
+    fleet = StoreFleet(1)
+    fleet.run_pass(fleet.now)
+    call, waited_s = None, 0.0
+    while call not in fleet.bound_engines:
+        new_call = fleet.submit_call(f"new-{waited_s}", 100)
+        call = call or fleet.submit_call("cold", 100_000)
+        fleet.run_pass(fleet.now + 0.5)
+        fleet.finish_call(new_call, COMPLETED)
+        waited_s += 0.5
+    assert 2 < waited_s < 30
+
+
+def test_call_waits_for_the_only_server_whose_tier_has_its_context():
+    fleet = StoreFleet(1, LOCAL)
+    parents = [fleet.start_program(name) for name in ("first", "second")]
+    running = fleet.fill_engines("p")
+    fleet.add_engine(1)
+    first, second = map(fleet.submit_follow_up, parents)
+    new_call = fleet.submit_call("new", 1000)
+    fleet.run_pass(fleet.now + 1)
+    assert list(map(fleet.get_engine_index, (first, second, new_call))) == [None, None, 1]
+    fleet.finish_call(running[0], COMPLETED)
+    fleet.run_pass(fleet.now + 0.5)
+    assert list(map(fleet.get_engine_index, (first, second))) == [0, None]
+    assert 60 < fleet.wait_for_binding(second) < THRESHOLD_S
+    assert fleet.get_engine_index(second) == 1
+
+
+def test_long_prefill_avoids_the_engine_on_which_a_short_turn_has_just_ended():
+    fleet = StoreFleet(2, LOCAL)
+    turn = fleet.start_program("turn", 100)
+    cold_call = fleet.submit_call("cold", 200_000)
+    assert fleet.bound_engines[cold_call] is not fleet.bound_engines[turn]
+
+
+def test_backlog_of_stored_contexts_rejects_new_programs():
+    fleet = StoreFleet(1)
+    parents = fleet.start_programs("p", 60, pause_s=0)
+    for index in range(200):
+        fleet.serve_program(f"call-{index}", "t", 2 * TYPICAL_PROGRAM_US)
+    fleet.run_pass(fleet.now + 600)
+    for count, is_admitted in ((15, True), (45, False)):
+        for _ in range(count):
+            fleet.submit_follow_up(parents.pop())
+        fleet.run_pass(fleet.now + 5)
+        assert (fleet.policy.check_admission("t", False, fleet.now) is None) == is_admitted
 
 
 def test_call_with_ample_slack_binds_before_its_promotion():
@@ -141,18 +247,20 @@ def test_long_program_gains_no_urgency_by_rewriting_its_history():
 
 def test_reserved_engine_takes_only_calls_without_slack_and_with_a_short_prefill():
     fleet = StoreFleet(16)
-    previous, *parents = fleet.start_programs("p", 130, pause_s=60)
+    previous, *parents = fleet.start_programs("p", 140, pause_s=60)
     fleet.reserve_engine()
     calls = [*map(fleet.submit_follow_up, parents), fleet.submit_call("cold", 100_000)]
     assert set(map(fleet.get_engine_index, calls)) == {*range(1, 16), None}
-    assert fleet.get_engine_index(fleet.submit_turn("turn", previous)) == 0
+    turn = fleet.submit_turn("turn", previous)
+    fleet.run_pass(fleet.now)
+    assert fleet.get_engine_index(turn) == 0
 
 
 @pytest.mark.parametrize(("engine_count", "pause_s"), [(4, 60), (16, 400)])
 def test_no_engine_is_reserved_in_a_small_pool_or_without_calls_for_it(engine_count, pause_s):
     fleet = StoreFleet(engine_count)
     fleet.reserve_engine()
-    calls = map(fleet.submit_follow_up, fleet.start_programs("p", 130, pause_s))
+    calls = map(fleet.submit_follow_up, fleet.start_programs("p", 150, pause_s))
     assert set(map(fleet.get_engine_index, calls)) == {*range(engine_count), None}
 
 
@@ -166,16 +274,19 @@ def test_context_that_a_lost_host_can_have_held_avoids_the_reserved_engine():
     for parent in parents:
         fleet.submit_follow_up(parent)
     assert fleet.get_engine_index(previous) % 2 == 0
-    assert fleet.bound_engines[fleet.submit_turn("turn", previous)] is not reserved
+    fleet.wait_for_binding(turn := fleet.submit_turn("turn", previous))
+    assert fleet.bound_engines[turn] is not reserved
 
 
-def test_calls_with_slack_avoid_the_engines_that_run_most_calls_without_slack():
-    fleet = StoreFleet(1)
-    parents = fleet.start_programs("p", 12, pause_s=60)
-    for index in range(10):
-        fleet.submit_call(f"new-{index}", 100)
-    fleet.add_engine(1)
-    assert {fleet.get_engine_index(fleet.submit_follow_up(call)) for call in parents} == {1, None}
+def test_reserved_engine_takes_all_calls_while_many_are_due():
+    fleet = StoreFleet(8)
+    fleet.reserve_engine()
+    calls = [fleet.submit_call(f"p{index}", 100_000) for index in range(100)]
+    fleet.run_pass(fleet.now + 1)
+    assert len(set(map(fleet.get_engine_index, calls)) - {None}) == 7
+    fleet.run_pass(fleet.now + 5)
+    fleet.run_pass(fleet.now + 1)
+    assert len(set(map(fleet.get_engine_index, calls)) - {None}) == 8
 
 
 @pytest.mark.parametrize("tiers", [SHARED, UNTESTED])
@@ -212,7 +323,7 @@ def test_every_call_is_bound_within_the_bound_whatever_the_store_and_the_engines
         elif action == "follow" and parents:
             calls.append(fleet.submit_follow_up(parents.pop()))
         elif action == "tiers":
-            fleet.report_tiers(fleet.engines, data.draw(st.sampled_from([SHARED, ABSENT])))
+            fleet.report_tiers(fleet.engines, data.draw(st.sampled_from([SHARED, LOCAL, ABSENT])))
         elif action == "replace":
             fleet.policy.remove_engine(fleet.engines.pop(0), fleet.now)
             fleet.engines.append(fleet.add_engine(100 + index))
@@ -235,17 +346,3 @@ def test_call_that_moves_prefers_an_engine_of_the_same_host():
     fleet.add_engine(1).incarnation += 1
     fleet.add_engine(2)
     assert fleet.get_engine_index(fleet.submit_follow_up(parent)) == 2
-
-
-@pytest.mark.parametrize(("delay_s", "is_within_scale"), [(0.0, True), (1000.0, False)])
-def test_scale_covers_long_programs_only_while_calls_are_on_time(delay_s, is_within_scale):
-    fleet = StoreFleet(1)
-    for index in range(100):
-        service_us = 20 * TYPICAL_PROGRAM_US if index % 10 == 0 else TYPICAL_PROGRAM_US
-        fleet.serve_program(f"earlier-{index}", "t", service_us)
-    for index in range(100):
-        fleet.add_program(f"p{index}", age_s=delay_s + 10, delay_s=delay_s)
-        fleet.start_program(f"p{index}", 100)
-    fleet.run_pass(20)
-    call = fleet.submit_call("probe", 100, service_us=10 * TYPICAL_PROGRAM_US)
-    assert (fleet.priorities[call].slowdown_target < 3) == is_within_scale

@@ -13,6 +13,7 @@ from tests.policy.policy_harness import LONG_PROGRAM_US, PlasFleet, build_full_f
 @pytest.mark.parametrize("engine_count", [4, 100])
 def test_burst_on_a_popular_prefix_is_spread_before_any_engine_reports(engine_count):
     fleet = PlasFleet(engine_count)
+    fleet.run_pass(0.0)
     calls = [
         fleet.submit_call(f"p{index}", 500, prefix_tokens=2000) for index in range(8 * engine_count)
     ]

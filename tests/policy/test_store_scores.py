@@ -36,7 +36,7 @@ def run_simulation(simulation, on_sample=lambda sample_count: None):
     has_store = []
 
     def record_sample(_):
-        has_store.append(simulation.shard.pools.first.policy._placement.has_store)
+        has_store.append(simulation.shard.pools.first.policy._placement.can_move_contexts)
         on_sample(len(has_store))
 
     outcomes = simulation.run(record_sample).outcomes
@@ -54,6 +54,14 @@ def test_policy_finds_the_store_and_then_recomputes_nothing(tmp_path):
 @pytest.mark.parametrize("preset", ["small-cache", "tiered-cache"])
 def test_policy_relies_on_no_store_that_is_absent_or_local(tmp_path, preset):
     assert not any(run_simulation(create_simulation(tmp_path, preset, rate=0.15))[1])
+
+
+def test_policy_finds_local_tiers_and_then_keeps_conversations_on_their_servers(tmp_path):
+    simulation = create_simulation(tmp_path, "tiered-cache", rate=0.4)
+    outcomes = run_simulation(simulation)[0]
+    assert simulation.shard.pools.first.policy._placement.has_store
+    late = [item for item in outcomes if item.arrival_s > 200]
+    assert all(item.prefill_tokens == item.minimum_prefill_tokens for item in late)
 
 
 def test_policy_stops_relying_on_a_store_that_is_slower_than_a_recompute(tmp_path, monkeypatch):

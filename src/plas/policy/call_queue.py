@@ -1,10 +1,11 @@
 """The shard's queue of calls that are not bound to an engine yet."""
 
+import math
 from collections.abc import Callable, Container
 
 import msgspec
 
-from plas.policy.contexts import get_program_state
+from plas.policy.contexts import ProgramState, get_program_state
 from plas.policy.engines import Restriction
 from plas.policy.heap import KeyedHeap
 from plas.policy.promotion import DISPATCH_WINDOW_S, PromotionQueue
@@ -12,6 +13,9 @@ from plas.policy.spare_queue import SpareQueue
 from plas.policy.tenants import Tenant
 from plas.policy.views import OpenCall
 from plas.protocol.priority import BACKGROUND, FOREGROUND, SPARE_CLASSES, PriorityClass
+
+SKIP_INTERVAL_S = 0.1
+"""Skipped calls return this often, so that their cost does not grow with the rate of events."""
 
 
 class QueueEntry(msgspec.Struct, gc=False):
@@ -43,6 +47,13 @@ class CallQueue:
             BACKGROUND: {},
         }
         self._not_promoted: KeyedHeap[OpenCall] = KeyedHeap()
+        self._held_calls: dict[ProgramState, KeyedHeap[OpenCall]] = {}
+        """The overdue calls of each program that must wait for its next promotion."""
+        self._held_programs: KeyedHeap[ProgramState] = KeyedHeap()
+        self._expiring_keys: KeyedHeap[OpenCall] = KeyedHeap()
+        self._skipped: dict[OpenCall, float] = {}
+        """The keys of the calls that later ones can pass until `restore_skipped_calls`."""
+        self._restored_at = -math.inf
 
     def add_call(
         self,
@@ -51,6 +62,7 @@ class CallQueue:
         cost_us: int,
         key: float,
         is_young: bool,
+        key_expires_at: float = math.inf,
     ) -> None:
         state = get_program_state(call.member)
         state.tenant.waiting_us += cost_us
@@ -59,9 +71,15 @@ class CallQueue:
         state.tenant.queued_young_count += is_young
         call.policy_state = QueueEntry(FOREGROUND, cost_us, is_young)
         self._not_promoted.push(call, call.wait_started_at)
-        self.move_call(call, priority_class, key)
+        self.move_call(call, priority_class, key, key_expires_at)
 
-    def move_call(self, call: OpenCall, priority_class: PriorityClass, key: float) -> None:
+    def move_call(
+        self,
+        call: OpenCall,
+        priority_class: PriorityClass,
+        key: float,
+        expires_at: float = math.inf,
+    ) -> None:
         """Queue `call` in `priority_class`. Its weighted service is a background call's `key`."""
         self.require_promotion(call)
         entry = _get_entry(call)
@@ -75,7 +93,27 @@ class CallQueue:
         if priority_class is BACKGROUND:
             weight = get_program_state(call.member).tenant.settings.weight
             key = call.program.attained_service_us / weight
+        elif expires_at < math.inf:
+            self._expiring_keys.push(call, expires_at)
         self._push_call(call, key)
+
+    def get_expired_call(self, now: float) -> OpenCall | None:
+        """Return a foreground call that needs a new key from `move_call`."""
+        return self._expiring_keys.peek(now)
+
+    def skip_call(self, call: OpenCall) -> None:
+        self._skipped[call] = self._pop_call(call)
+
+    def count_skipped_calls(self) -> int:
+        return len(self._skipped)
+
+    def restore_skipped_calls(self, now: float) -> None:
+        if now < self._restored_at + SKIP_INTERVAL_S:
+            return
+        self._restored_at = now
+        for call, key in self._skipped.items():
+            self._push_call(call, key)
+        self._skipped.clear()
 
     def update_restriction(self, call: OpenCall, restriction: Restriction) -> bool:
         """Move `call` to the heap of `restriction`, and return whether it was in another."""
@@ -86,8 +124,7 @@ class CallQueue:
             entry.restriction = restriction
             spare_queue.replace_restriction(call, restriction)
             return True
-        key = self._heaps[entry.priority_class][entry.restriction].get_key(call)
-        self.require_promotion(call)
+        key = self._pop_call(call)
         entry.restriction = restriction
         self._push_call(call, key)
         return True
@@ -98,11 +135,10 @@ class CallQueue:
         if (spare_queue := self._spare_queues.get(entry.priority_class)) is not None:
             spare_queue.discard_call(call)
             return
-        heaps = self._heaps[entry.priority_class]
-        if (heap := heaps.get(entry.restriction)) is not None:
-            heap.discard(call)
-            if not heap:
-                del heaps[entry.restriction]
+        self._expiring_keys.discard(call)
+        self._skipped.pop(call, None)
+        if call in self._heaps[entry.priority_class].get(entry.restriction, ()):
+            self._pop_call(call)
 
     def remove_call(self, call: OpenCall) -> QueueEntry:
         entry = _get_entry(call)
@@ -113,18 +149,23 @@ class CallQueue:
         self.call_count -= entry.priority_class not in SPARE_CLASSES
         self.require_promotion(call)
         self._not_promoted.discard(call)
+        if (held_calls := self._held_calls.get(state)) is not None:
+            held_calls.discard(call)
         self._promotions.remove_call(call)
         return entry
 
     def has_calls(self, priority_class: PriorityClass) -> bool:
         return bool(self._heaps.get(priority_class) or self._spare_queues.get(priority_class))
 
+    def count_foreground_calls(self, max_key: float) -> int:
+        return sum(heap.count_items(max_key) for heap in self._heaps[FOREGROUND].values())
+
     def has_less_served_tenant(self, priority_class: PriorityClass, tenant: Tenant) -> bool:
         return self._spare_queues[priority_class].has_less_served_tenant(tenant)
 
     def has_unrestricted_calls(self) -> bool:
         """Return whether a foreground or background call waits for any engine."""
-        return any(() in heaps for heaps in self._heaps.values())
+        return bool(self._skipped) or any(() in heaps for heaps in self._heaps.values())
 
     def has_only_restricted_calls(self, priority_class: PriorityClass) -> bool:
         return self.has_calls(priority_class) and () not in self._heaps[priority_class]
@@ -151,15 +192,35 @@ class CallQueue:
         the cost of one slot. Its fan-outs could otherwise take the whole fleet at top priority.
         """
         while (call := self._not_promoted.peek(now - threshold_s)) is not None:
-            state = get_program_state(call.member)
-            if state.next_promotion_at > now and delays_others(state.tenant):
-                self._not_promoted.push(call, now - threshold_s + DISPATCH_WINDOW_S)
-                continue
             self._not_promoted.discard(call)
-            share = min(_get_entry(call).cost_us / 1e6 / self._promotions.costs.slot_cost_s, 1)
-            state.next_promotion_at = min(max(state.next_promotion_at, now - threshold_s), now)
-            state.next_promotion_at += share * threshold_s
-            self._promotions.add_call(call)
+            state = get_program_state(call.member)
+            self._held_calls.setdefault(state, KeyedHeap()).push(call, call.wait_started_at)
+            self._held_programs.push(state, now)
+        while (held := self._held_programs.peek(now)) is not None:
+            calls = self._held_calls[held]
+            while (call := calls.peek()) is not None and (
+                held.next_promotion_at <= now or not delays_others(held.tenant)
+            ):
+                calls.discard(call)
+                share = min(_get_entry(call).cost_us / 1e6 / self._promotions.costs.slot_cost_s, 1)
+                held.next_promotion_at = min(max(held.next_promotion_at, now - threshold_s), now)
+                held.next_promotion_at += share * threshold_s
+                self._promotions.add_call(call)
+            if calls:
+                self._held_programs.push(held, now + DISPATCH_WINDOW_S)
+            else:
+                self._held_programs.discard(held)
+                del self._held_calls[held]
+
+    def _pop_call(self, call: OpenCall) -> float:
+        """Remove `call` from the heap of its class and restriction, and return its key."""
+        entry = _get_entry(call)
+        heaps = self._heaps[entry.priority_class]
+        key = (heap := heaps[entry.restriction]).get_key(call)
+        heap.discard(call)
+        if not heap:
+            del heaps[entry.restriction]
+        return key
 
     def _push_call(self, call: OpenCall, key: float) -> None:
         entry = _get_entry(call)

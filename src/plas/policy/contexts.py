@@ -6,6 +6,7 @@ from collections import OrderedDict
 import msgspec
 
 from plas.policy.engines import EngineLoad, EnginePool
+from plas.policy.priority import BranchTimes
 from plas.policy.tenants import Tenant
 from plas.policy.views import OpenCall, PoolMember, Program
 from plas.protocol.engines import Finished
@@ -57,15 +58,25 @@ class ProgramState(msgspec.Struct, gc=False, eq=False):
     prefix: bytes = b""
     """Its first prompt without the last message, which later programs can share."""
 
+    def predict_open_service_us(self) -> float:
+        """Return the expected service of all open calls but one.
+
+        A fan-out would otherwise run all of its calls at the priority of the first.
+        """
+        return max(self.call_count - 1, 0) * self.tenant.call_us
+
     def find_branch(self, call: OpenCall) -> Branch | None:
         """Return the branch that `call` extends."""
         return self.branches.get(call.record.parent or "")
 
-    def get_branch_times(self, call: OpenCall) -> tuple[float, float] | None:
-        """Return the start and the delay of the branch of `call`, if they are known."""
+    def measure_branch(self, call: OpenCall, now: float) -> BranchTimes | None:
+        """Return the time alone and the delay of the branch of the waiting `call`, if known."""
+        waited_s = now - call.runnable_at
         if not call.parent_tokens:
-            return call.runnable_at, 0.0
-        return (branch.started_at, branch.delay_s) if (branch := self.find_branch(call)) else None
+            return 0.0, waited_s
+        if (branch := self.find_branch(call)) is None:
+            return None
+        return call.runnable_at - branch.started_at - branch.delay_s, branch.delay_s + waited_s
 
 
 class Binding(msgspec.Struct, gc=False):
@@ -226,6 +237,8 @@ class ContextTracker:
         state.tenant.bound_tokens -= binding.tokens
         state.tenant.waiting_us -= binding.prefill_us
         load = binding.load
+        load.advance_slack(now)
+        load.slack.remove_call(call)
         load.add_calls(-1, binding.priority_class)
         load.deadline_weight -= binding.deadline_weight
         state.tenant.bound_output_tokens -= binding.output_tokens

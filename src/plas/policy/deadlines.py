@@ -1,18 +1,22 @@
-"""Placement over a shared KV store, where moving or deferring a call costs only a load.
+"""Placement on servers with a tier, where deferring a call costs only a load.
 
 It needs no control inside an engine. Durations are in steps of an idle engine, so that they follow
-the measured hardware. A call's *tolerance* for delay is its slack plus its prefill time, which
-earns it about that much slack whatever its output is.
-journal/deadline-placement.md has what each rule gains.
+the measured hardware. journal/late-calls.md and journal/deadline-placement.md have what each rule
+gains.
 """
 
 import math
 
-from plas.policy.contexts import Branch
-from plas.policy.engines import EngineLoad, EnginePool
+import msgspec
+
+from plas.policy.batching import MAX_LATENESS_S
+from plas.policy.contexts import Branch, get_program_state
+from plas.policy.engines import CANDIDATE_COUNT, EngineLoad, EnginePool
 from plas.policy.parameters import STORE_DEFAULTS, PlasParameters
 from plas.policy.placement import BORROWED_LOAD, BoundCosts, Placement, has_slot
-from plas.policy.prefix_index import PrefixIndex
+from plas.policy.prefix_index import Copies, Copy, PrefixIndex
+from plas.policy.priority import compute_alone_s
+from plas.policy.slack import TOLERATED_SLOWDOWN
 from plas.policy.store_model import StoreModel
 from plas.policy.views import OpenCall
 from plas.protocol.priority import BACKGROUND, FOREGROUND, Priority, PriorityClass
@@ -21,22 +25,20 @@ HORIZON_STEPS = 50
 """A placement compares the delays within this many steps. A call with this much tolerance for
 delay has half the weight of one without any."""
 LOW_LATENCY_STEPS = 40
-"""A call with less tolerance can use the reserved engines."""
-URGENT_STEPS = 1000
-"""A call with less slack passes the queue, and can use the cache above `restore_watermark`."""
+"""A call with less tolerance, its prefill included, can use the reserved engines."""
+DUE_STEPS = 500
+"""A call with less slack is due: it ranks by attained service, and before all that are not."""
+DUE_KEY = -1e12
+"""The queue's keys of due calls start here, below every time."""
 HARM_RATIO = 0.3
-"""A delay to a bound call counts this much, because its first steps have earned it slack."""
+"""A delay to a bound call counts this much, because its next steps earn it slack."""
 ENGINE_TIME_WEIGHT = 0.03
 """The weight of the time of an engine and of its link, whichever call they delay."""
+RECOMPUTE_WEIGHT = 0.1
+"""The further weight of a recompute that another engine would avoid. Beyond `HORIZON_STEPS`, a
+call pays for one only after it has been late for its duration over this."""
 MIN_WEIGHT = 0.015
 """A call's own delay counts this much more, so that calls with ample slack balance the load."""
-MAX_WEIGHT_RATIO = 1.001
-MAX_AVOIDANCE_SHARE = 0.5
-BACKLOG_S = 5.0
-"""Calls with slack avoid the engines above that multiple of the mean weight, except for this long
-after one has waited for that share of the promotion threshold. Full engines are then worth more."""
-LIGHT_STEP_RATIO = 1.25
-"""An engine whose steps stay within this multiple of an idle one's delays no call."""
 HOST_CHANGE_S = 0.02
 """Another engine host has to receive and scan the text of the whole history."""
 PREFILL_MARGIN = 1.2
@@ -44,14 +46,27 @@ PREFILL_MARGIN = 1.2
 RESERVED_ENGINE_SHARE = 1 / 16
 RESERVE_TIMEOUT_S = 300.0
 """The reserved engines take all calls again after this long without a call that can use them."""
-MAX_RISE_SHARE = 0.75
-"""A waiting call gets at most this share of the cache that is kept for urgent calls."""
+MAX_DUE_COUNT = 2
+"""They also do while this many due calls per engine wait."""
 MAX_WAIT_SHARE = 0.9
-"""Every call is due within this share of the promotion threshold."""
+"""A call ranks first once it has waited for this share of the promotion threshold."""
+
+
+class _Urgency(msgspec.Struct, gc=False):
+    slack_s: float
+    alone_s: float
+    """The time alone of its program or branch so far."""
+    tolerance_s: float
+    is_due: bool
+    is_first: bool
+    """It has waited for `MAX_WAIT_SHARE` of the threshold, and needs only cache and a slot."""
 
 
 class DeadlinePlacement(Placement):
-    """A call goes where the weighted delay of itself and of the bound calls is least."""
+    """A call goes where the weighted delay of itself and of the bound calls is least.
+
+    It waits while it would make a bound call later than it is itself, on every engine.
+    """
 
     has_store = True
     parameter_defaults = STORE_DEFAULTS
@@ -67,17 +82,18 @@ class DeadlinePlacement(Placement):
         self._store = StoreModel()
         self._reserved: list[EngineLoad] = []
         self._reserve_needed_at = -math.inf
-        self._last_released: list[EngineLoad] = []
         self._step_s = 1.0
-        self._avoids_from = -math.inf
+        self._max_wait_s = MAX_WAIT_SHARE * threshold_s
 
     def update_engines(self, now: float) -> None:
         loads = self._pool.loads
         self._store.update_engines(loads, now)
+        self.can_move_contexts = self._store.tiers.is_shared
         self._step_s = min((load.overhead_s for load in loads), default=0.0) or 1e-3
         own = [x for x in loads if not (x.handle.share.is_borrowed or x.handle.has_slow_link)]
         own.sort(key=lambda load: not load.is_reserved)
-        is_needed = now < self._reserve_needed_at + RESERVE_TIMEOUT_S
+        is_needed = self.can_move_contexts and now < self._reserve_needed_at + RESERVE_TIMEOUT_S
+        is_needed &= self.due_count < MAX_DUE_COUNT * len(loads)
         self._reserved = own[: int(RESERVED_ENGINE_SHARE * len(own) + 0.5) * is_needed]
         for load in loads:
             load.is_reserved = load in self._reserved
@@ -86,60 +102,84 @@ class DeadlinePlacement(Placement):
         return False
 
     def passes_queue(self, call: OpenCall, priority: Priority) -> bool:
-        return self._count_slack_steps(priority) < URGENT_STEPS
+        return False
 
-    def compute_queue_key(self, call: OpenCall, priority: Priority, now: float) -> float:
-        """Return when the call is due: before its slack ends, and before its promotion."""
-        spare_s = (self._count_slack_steps(priority) - URGENT_STEPS) * self._step_s
-        if spare_s <= 0:
-            return now + spare_s
-        return call.wait_started_at + 1 / (1 / spare_s + 1 / (MAX_WAIT_SHARE * self._threshold_s))
+    def compute_queue_key(
+        self, call: OpenCall, priority: Priority, now: float
+    ) -> tuple[float, float]:
+        """Rank the longest waits, then due calls by service, and then the others by deadline."""
+        started_at = call.wait_started_at
+        if now >= (first_at := started_at + self._max_wait_s):
+            return -math.inf, math.inf
+        spare_s = _get_slack_s(priority) + now - started_at - DUE_STEPS * self._step_s
+        if spare_s > 0 and (due_at := started_at + 1 / (1 / spare_s + 1 / self._max_wait_s)) > now:
+            return due_at, due_at
+        service_us = get_program_state(call.member).predict_open_service_us()
+        service_s = (service_us + call.program.attained_service_us) / 1e6
+        if (load := self._pool.least_loaded) is not None:
+            stored_tokens = self.count_stored_tokens(call, now)
+            service_s += load.predict_prefill_s(stored_tokens, call.prompt_tokens)
+        return DUE_KEY + service_s / priority.weight, first_at
+
+    def can_be_passed(self, call: OpenCall, priority: Priority, now: float) -> bool:
+        urgency = self._measure_urgency(call, priority, now)
+        return bool(self._filter_engines(self._pool.list_eligible(call), call, urgency))
 
     def select_engine(
         self, call: OpenCall, cached: EngineLoad | None, priority: Priority, now: float
     ) -> EngineLoad | None:
-        pool, priority_class = self._pool, priority.get_class()
-        is_urgent = self.passes_queue(call, priority)
-        low, high = self._parameters.restore_watermark, self._parameters.pause_watermark
-        waited_share = (now - call.wait_started_at) / self._threshold_s
-        watermark = high if is_urgent else low + (high - low) * min(waited_share, MAX_RISE_SHARE)
+        urgency = self._measure_urgency(call, priority, now)
         copies, stored = self.find_copies(call, cached, now)
-        loads = self._list_candidates(call, copies, priority_class)
-        if len(loads) < len(pool.loads) and not pool.has_slow_links:  # They are a sample.
-            others = self._reserved + self._last_released
-            loads += [load for load in others if load.is_usable and pool.is_eligible(call, load)]
-        # Calls with slack avoid the engines on which the others gather, but never all engines.
-        weights = [load.deadline_weight for load in loads if not load.is_reserved]
-        max_weight = math.inf
-        if waited_share > MAX_AVOIDANCE_SHARE:
-            self._avoids_from = now + BACKLOG_S
-        if weights and not is_urgent and now >= self._avoids_from:
-            max_weight = MAX_WEIGHT_RATIO * sum(weights) / len(weights)
-        slack_steps = max(self._count_slack_steps(priority), 0.0)
+        eligible = self._pool.list_eligible(call)
+        loads = self._list_candidates(call, copies, priority.get_class())
+        loads += [load for load in self._reserved if self._pool.is_eligible(call, load)]
+        if not (loads := self._filter_engines(list(dict.fromkeys(loads)), call, urgency)):
+            is_sample = len(eligible) > CANDIDATE_COUNT
+            loads = self._filter_engines(eligible, call, urgency) if is_sample else []
+        if not loads:
+            return None
+        most_tokens = self._store.count_cached_tokens(copies, stored, now)
+        late_s = max(min(now - call.wait_started_at, -urgency.slack_s), 0.0)
+        max_recompute_s = HORIZON_STEPS * self._step_s + RECOMPUTE_WEIGHT * late_s
         hosts = {load.handle.incarnation for load in copies}
         best, best_cost = None, math.inf
         for load in loads:
-            if not _can_hold(call, load, watermark, is_urgent):
-                continue
-            load_s, prefill_s = self._store.predict_start(load, call, copies, stored, now)
-            tolerance_steps = slack_steps + prefill_s / self._step_s
-            if tolerance_steps < LOW_LATENCY_STEPS:
+            cached_tokens, load_s = self._store.predict_start(load, copies, stored, now)
+            prefill_s, recompute_s = load.predict_prefill_s(cached_tokens, call.prompt_tokens), 0.0
+            if cached_tokens < most_tokens:
+                recompute_s = load.predict_prefill_s(cached_tokens, most_tokens)
+                if recompute_s > max_recompute_s and not urgency.is_first:
+                    continue
+            # A prefill earns the call about that much slack, whatever its output is.
+            tolerance_s = urgency.tolerance_s + prefill_s - recompute_s
+            if is_low_latency := tolerance_s < LOW_LATENCY_STEPS * self._step_s:
                 self._reserve_needed_at = now
-            elif load.is_reserved and weights:
+            elif load.is_reserved and not all(item.is_reserved for item in eligible):
                 continue
-            decode_s = load.sequence_s + call.prompt_tokens * load.context_token_s
-            added_s = prefill_s + HORIZON_STEPS * decode_s
-            if load.deadline_weight > max_weight and not self._tolerates_work(load, added_s):
-                continue
-            own_s = _predict_delay_s(load, load_s, now) + prefill_s
+            step_s = load.advance_slack(now)
+            own_s = _predict_delay_s(load, step_s, load_s, now) + prefill_s
             if load.handle.incarnation not in hosts:
                 own_s += HOST_CHANGE_S
-            cost = (_compute_weight(tolerance_steps) + MIN_WEIGHT) * own_s
-            cost += HARM_RATIO * load.deadline_weight * added_s
-            cost += ENGINE_TIME_WEIGHT * (load_s + prefill_s)
+            cost = (self._compute_weight(tolerance_s) + MIN_WEIGHT) * own_s
+            cost += ENGINE_TIME_WEIGHT * (load_s + prefill_s) + RECOMPUTE_WEIGHT * recompute_s
+            if cost >= best_cost:
+                continue
+            added_s = prefill_s + HORIZON_STEPS * load.predict_decode_s(call.prompt_tokens)
+            if not (
+                is_low_latency or self._is_tolerated(load, urgency, step_s, prefill_s, added_s)
+            ):
+                continue
+            cost += HARM_RATIO * load.slack.sum_weights(HORIZON_STEPS * self._step_s) * added_s
+            cost += HARM_RATIO * load.slack.compute_return_weight(now) * prefill_s
             if cost < best_cost:
                 best, best_cost = load, cost
         return best
+
+    def find_copies(
+        self, call: OpenCall, cached: EngineLoad | None, now: float
+    ) -> tuple[Copies, Copy | None]:
+        copies, stored = super().find_copies(call, cached, now)
+        return {load: copy for load, copy in copies.items() if load.is_usable}, stored
 
     def record_binding(
         self,
@@ -150,8 +190,8 @@ class DeadlinePlacement(Placement):
         now: float,
     ) -> BoundCosts:
         copies, stored = self.find_copies(call, cached, now)
-        load_s, prefill_s = self._store.predict_start(load, call, copies, stored, now)
-        ready_at = now
+        cached_tokens, load_s = self._store.predict_start(load, copies, stored, now)
+        prefill_s, ready_at = load.predict_prefill_s(cached_tokens, call.prompt_tokens), now
         if load_s:
             load.loads_end_at = max(load.loads_end_at, now) + load_s
             if prefill_s > load_s:  # Otherwise a later call does not wait for it.
@@ -164,11 +204,21 @@ class DeadlinePlacement(Placement):
             device.remove_context(copies[load].used_at)
         held_tokens = load.context_tokens + load.spare_tokens + call.prompt_tokens
         device.evict_contexts((1 - held_tokens * load.token_share) * load.spec.cache_tokens)
-        priority_class = priority.get_class()
-        if priority_class is FOREGROUND and not self.passes_queue(call, priority):
-            priority_class = BACKGROUND
-        slack_steps = max(self._count_slack_steps(priority), 0.0)
-        weight = _compute_weight(slack_steps + prefill_s / self._step_s)
+        load.advance_slack(now)
+        load.slack.add_prefill(prefill_s)
+        priority_class, urgency = priority.get_class(), self._measure_urgency(call, priority, now)
+        if priority_class is FOREGROUND:
+            target = priority.slowdown_target
+            load.slack.add_call(
+                call,
+                target,
+                now + max(urgency.slack_s, -MAX_LATENESS_S) + target * prefill_s,
+                urgency.alone_s + prefill_s,
+                load.overhead_s + load.predict_decode_s(call.prompt_tokens),
+            )
+            if not urgency.is_due:
+                priority_class = BACKGROUND
+        weight = self._compute_weight(max(urgency.slack_s, 0.0) + prefill_s)
         return BoundCosts(priority_class, weight, int(1e6 * prefill_s * load.spec.speed))
 
     def record_release(
@@ -176,7 +226,8 @@ class DeadlinePlacement(Placement):
     ) -> None:
         if load.is_usable:
             self._store.devices[load].add_context(call.prompt_tokens, now)
-            self._last_released = [load]
+            alone_s = max(now - call.program.admitted_at - call.program.delay_s, 0.0)
+            load.slack.expect_return(self._compute_weight(alone_s), now)
             if parent is not None:
                 self._prefixes.extend_prompt(call.prompt, parent.prompt_size, load, now)
             elif not call.parent_tokens:
@@ -186,32 +237,57 @@ class DeadlinePlacement(Placement):
         stored = self.find_copies(call, None, now)[1]
         return stored.token_count if stored and self._store.keeps_contexts(self._threshold_s) else 0
 
-    def _tolerates_work(self, load: EngineLoad, added_s: float) -> bool:
-        """Return whether the calls on `load` can afford `added_s` within `HORIZON_STEPS`."""
-        is_light = load.step_s + added_s / HORIZON_STEPS <= LIGHT_STEP_RATIO * load.overhead_s
-        return is_light or load.deadline_weight <= _compute_weight(added_s / self._step_s)
+    def _measure_urgency(self, call: OpenCall, priority: Priority, now: float) -> _Urgency:
+        slack_s = _get_slack_s(priority)
+        branch_times = get_program_state(call.member).measure_branch(call, now)
+        alone_s = compute_alone_s(call, priority, branch_times, now)
+        tolerance_s = max(slack_s, 0.0) + TOLERATED_SLOWDOWN * alone_s
+        is_first = now >= call.wait_started_at + self._max_wait_s
+        is_due = is_first or slack_s <= DUE_STEPS * self._step_s
+        return _Urgency(slack_s, alone_s, tolerance_s, is_due, is_first)
 
-    def _count_slack_steps(self, priority: Priority) -> float:
-        return priority.slack_s / self._step_s if priority.get_class() is FOREGROUND else math.inf
+    def _filter_engines(
+        self, loads: list[EngineLoad], call: OpenCall, urgency: _Urgency
+    ) -> list[EngineLoad]:
+        """Return those of `loads` that have cache and a slot for `call`."""
+        if self._reserved and urgency.tolerance_s >= LOW_LATENCY_STEPS * self._step_s:
+            loads = [load for load in loads if not load.is_reserved] or loads
+        parameters, is_due = self._parameters, urgency.is_due
+        watermark = parameters.pause_watermark if is_due else parameters.restore_watermark
+        return [load for load in loads if _can_hold(call, load, watermark, is_due)]
+
+    def _is_tolerated(
+        self, load: EngineLoad, urgency: _Urgency, step_s: float, prefill_s: float, added_s: float
+    ) -> bool:
+        """Return whether `added_s` makes no bound call later than the waiting call is.
+
+        Every call can absorb one horizon, so that new calls without slack do not block an engine.
+        """
+        horizon_s = HORIZON_STEPS * self._step_s
+        lateness = max(-urgency.slack_s - prefill_s, 0) / (urgency.alone_s + prefill_s + horizon_s)
+        duration_s = HORIZON_STEPS * step_s + added_s - horizon_s
+        return urgency.is_first or load.slack.tolerates_steps(HORIZON_STEPS, duration_s, lateness)
+
+    def _compute_weight(self, tolerance_s: float) -> float:
+        return 1 / (1 + tolerance_s / (HORIZON_STEPS * self._step_s))
 
 
-def _can_hold(call: OpenCall, load: EngineLoad, watermark: float, is_urgent: bool) -> bool:
+def _get_slack_s(priority: Priority) -> float:
+    return priority.slack_s if priority.get_class() is FOREGROUND else math.inf
+
+
+def _can_hold(call: OpenCall, load: EngineLoad, watermark: float, is_due: bool) -> bool:
     held_tokens = load.context_tokens + load.spare_tokens
-    if is_urgent and load.spec.can_preempt:
+    if is_due and load.spec.can_preempt:
         held_tokens = load.foreground_tokens
     has_cache = (held_tokens + call.prompt_tokens) * load.token_share <= watermark
     return (has_cache or held_tokens <= load.other_tokens) and has_slot(
-        call, load, FOREGROUND if is_urgent else BACKGROUND
+        call, load, FOREGROUND if is_due else BACKGROUND
     )
 
 
-def _predict_delay_s(load: EngineLoad, load_s: float, now: float) -> float:
+def _predict_delay_s(load: EngineLoad, step_s: float, load_s: float, now: float) -> float:
     """Return the time of a call's first steps and of its load, and its waits for both."""
-    step_s = load.compute_total_step_s()
     step_s += BORROWED_LOAD * load.overhead_s * load.handle.share.is_borrowed
     delay_s = HORIZON_STEPS * step_s + max(load.prefills_end_at - now, 0.0)
     return delay_s + load_s + max(load.loads_end_at - now, 0.0) if load_s else delay_s
-
-
-def _compute_weight(tolerance_steps: float) -> float:
-    return 1 / (1 + tolerance_steps / HORIZON_STEPS)

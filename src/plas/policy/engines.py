@@ -6,6 +6,7 @@ from operator import attrgetter, mul
 import msgspec
 
 from plas.policy.batching import is_long_stream
+from plas.policy.slack import EngineSlack
 from plas.policy.views import EngineHandle, OpenCall
 from plas.protocol.cost_model import PS_PER_S
 from plas.protocol.engines import EngineSpec
@@ -87,6 +88,14 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
     prefills_end_at: float = -math.inf
     loads_end_at: float = -math.inf
     """With a host tier, when the foreground calls' prefills and loads are expected to end."""
+    slack: EngineSlack = msgspec.field(default_factory=EngineSlack)
+    output_tokens: int = 0
+    """The tokens that its calls had generated at its latest `EngineStatus`."""
+
+    def apply_spec(self) -> None:
+        """Read the specification of a new engine, or one that a measurement has changed."""
+        self.spec = self.handle.spec
+        self.slot_count = self.spec.max_num_seqs
 
     def add_calls(self, call_count: int, priority_class: PriorityClass) -> None:
         """Add bound calls, or remove them if `call_count` is negative. `add_tokens` must follow."""
@@ -147,6 +156,20 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
         spare_s = self.spare_call_count * self.sequence_s + self.spare_tokens * self.context_token_s
         return self.step_s + spare_s
 
+    def predict_decode_s(self, context_tokens: int) -> float:
+        """Return what one more call adds to a step."""
+        return self.sequence_s + context_tokens * self.context_token_s
+
+    def predict_prefill_s(self, start_tokens: int, end_tokens: int) -> float:
+        work_ps = self.spec.cost_model.compute_prefill_ps(start_tokens, end_tokens - start_tokens)
+        return work_ps / PS_PER_S / self.spec.speed
+
+    def advance_slack(self, now: float) -> float:
+        """Bring `slack` up to `now`, and return the step time with all calls and their outputs."""
+        step_s = self.compute_total_step_s() + self.output_tokens * self.context_token_s
+        self.slack.advance(step_s, now)
+        return step_s
+
     def count_own_calls(self) -> int:
         return self.call_count - self.other_call_count
 
@@ -171,6 +194,7 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
 class EnginePool:
     def __init__(self) -> None:
         self.loads: list[EngineLoad] = []
+        self.added_loads: list[EngineLoad] = []
         self.by_name: dict[str, EngineLoad] = {}
         self.least_loaded: EngineLoad | None = None
         self.has_slow_links = False
@@ -188,24 +212,17 @@ class EnginePool:
         return load if isinstance(load, EngineLoad) else EngineLoad(engine, engine.spec)
 
     def add_engine(self, engine: EngineHandle) -> None:
+        """The engine gets calls after `apply_changes`, which must also follow other changes."""
         spec = engine.spec
-        load = EngineLoad(engine, spec, is_usable=True, token_share=1 / spec.cache_tokens)
-        engine.policy_state = self.by_name[spec.name] = load
-        self.loads.append(load)
-        self.apply_spec(load)
-
-    def apply_spec(self, load: EngineLoad) -> None:
-        """Read the specification of a new engine, or one that a measurement has changed."""
-        load.spec = load.handle.spec
-        load.slot_count = load.spec.max_num_seqs
-        self._compare_specs()
+        engine.policy_state = load = EngineLoad(engine, spec, token_share=1 / spec.cache_tokens)
+        self.added_loads.append(load)
+        load.apply_spec()
 
     def remove_engine(self, engine: EngineHandle) -> None:
         if isinstance(load := engine.policy_state, EngineLoad):
             engine.policy_state = None
             load.is_usable = False
-            self.loads.remove(load)
-            self._compare_specs()
+            (self.added_loads if load in self.added_loads else self.loads).remove(load)
             self.update_least_loaded()
             # A restarted host adds its engines before their old handles are removed.
             if self.by_name.get(engine.spec.name) is load:
@@ -240,7 +257,7 @@ class EnginePool:
         """
         amounts = (1, load.call_count + 1, load.context_tokens + context_tokens)
         fastest_s = min(sum(map(mul, terms, amounts)) for terms in self._measured_terms)
-        return max(fastest_s, load.step_s + load.sequence_s + context_tokens * load.context_token_s)
+        return max(fastest_s, load.step_s + load.predict_decode_s(context_tokens))
 
     def is_eligible(self, call: OpenCall, load: EngineLoad) -> bool:
         return not self._is_restricted(call) or load in self.list_eligible(call)
@@ -288,7 +305,11 @@ class EnginePool:
             candidates.append(self.least_loaded)
         return candidates
 
-    def _compare_specs(self) -> None:
+    def apply_changes(self) -> None:
+        for load in self.added_loads:
+            load.is_usable, self.by_name[load.spec.name] = True, load
+        self.loads += self.added_loads
+        self.added_loads.clear()
         specs = [load.spec for load in self.loads]
         self._min_context_tokens = min(map(get_context_limit, specs), default=0)
         measured_specs = [spec for spec in specs if spec.confidence] or specs

@@ -32,6 +32,9 @@ class KeyedHeap(Generic[ItemT]):
     def get_key(self, item: ItemT) -> float:
         return self._entries[item][0]
 
+    def count_items(self, max_key: float) -> int:
+        return sum(entry[0] <= max_key for entry in self._entries.values())
+
     def discard(self, item: ItemT) -> None:
         self._entries.pop(item, None)
 

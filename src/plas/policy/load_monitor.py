@@ -10,7 +10,7 @@ from plas.policy.demand import DemandAverages, DemandEstimator
 from plas.policy.parameters import PlasParameters
 from plas.policy.priority import HISTORY_S, SavedScale, ServiceScale, update_relaxation
 from plas.policy.shares import TenantShares
-from plas.policy.tenants import RECENT_S, SavedTenant, Tenants
+from plas.policy.tenants import SavedTenant, Tenants
 from plas.policy.views import OpenCall
 from plas.protocol.priority import PriorityClass
 
@@ -18,12 +18,6 @@ MEASURE_INTERVAL_S = 4.0
 SCALE_INTERVAL_S = 10.0
 DEFERRABLE_AGE_S = 60.0
 """A program that would have run this long alone has the slack to wait in the queue."""
-MAX_FOREGROUND_SHARE = 0.96
-"""With a store, the service scale covers this share of all service while calls are on time."""
-LATENESS_RANGE = (0.03, 0.09)
-"""It falls to `foreground_share` as the share of late calls within the scale crosses this range."""
-MIN_CALL_COUNT = 100
-"""Fewer recent calls count as this many, so that single late ones change nothing."""
 
 
 def _compute_alone_s(call: OpenCall) -> float:
@@ -43,7 +37,6 @@ class SavedState(msgspec.Struct):
     peak_foreground_rate: float = 0.0
     demand: DemandAverages = msgspec.field(default_factory=DemandAverages)
     minority_scale: SavedScale | None = None
-    lateness: float = 0.0
     batch_us: float = 0.0
     capacity_us: float = 0.0
 
@@ -63,10 +56,6 @@ class LoadMonitor:
         self.next_measure_at = self._next_scale_at = -math.inf
         self._measured_at: float | None = None
         self._relaxation = 0.0
-        self._call_count = self._late_count = 0.0
-        """The recent calls within the scale, and those whose program was beyond its target."""
-        self._lateness = 0.0
-        """How far, from 0 to 1, their ratio has lowered the scale. It falls over `HISTORY_S`."""
         self._batch_us = self._capacity_us = 0.0
         """The service of batch programs, and the engines' time, decaying over `HISTORY_S`."""
         self.set_parameters(parameters, has_store=False)
@@ -108,13 +97,8 @@ class LoadMonitor:
             self.scale.add_service(state.counted_total_us, total_us, new_us)
             if not state.is_in_majority:
                 self._minority_scale.add_service(state.counted_total_us, total_us, new_us)
-            if self._is_within_scale(state):
-                alone_s = _compute_alone_s(call)
-                if not self._has_store or alone_s <= DEFERRABLE_AGE_S:
-                    self.shares.add_young_service(tenant, new_us - tenant.call_us)
-                allowed_s = (self.slowdown_target - 1) * alone_s
-                self._call_count += 1
-                self._late_count += 0 < allowed_s < call.program.delay_s
+            if self.is_young(call, state):
+                self.shares.add_young_service(tenant, new_us - tenant.call_us)
         tenant.add_service(new_us, priority_class)
         state.counted_service_us, state.counted_total_us = service_us, total_us
 
@@ -140,7 +124,7 @@ class LoadMonitor:
             return 1.0
         self._next_scale_at = now + SCALE_INTERVAL_S
         decay = math.exp(-SCALE_INTERVAL_S / HISTORY_S)
-        share = self._update_foreground_share(decay)
+        share = self._parameters.foreground_share
         self.scale.update(share, decay)
         self._minority_scale.update(share, decay)
         self._select_minority_scale()
@@ -150,18 +134,6 @@ class LoadMonitor:
         scale_us, minority_us = self.scale.scale_us, self._minority_scale.scale_us
         self._minority_scale_us = minority_us if scale_us < minority_us < math.inf else scale_us
 
-    def _update_foreground_share(self, decay: float) -> float:
-        """A store makes deferral cheap, so the scale covers all that engines can hold on target."""
-        low, high = LATENESS_RANGE
-        late_share = self._late_count / max(self._call_count, MIN_CALL_COUNT)
-        self._lateness = min(max(decay * self._lateness, (late_share - low) / (high - low)), 1.0)
-        recent_decay = math.exp(-SCALE_INTERVAL_S / RECENT_S)
-        self._call_count *= recent_decay
-        self._late_count *= recent_decay
-        share = self._parameters.foreground_share
-        spare_share = max(MAX_FOREGROUND_SHARE - share, 0.0) * self._has_store
-        return share + (1 - self._lateness) * spare_share
-
     def save_state(self) -> bytes:
         state = SavedState(
             scale=self.scale.save_state(),
@@ -170,7 +142,6 @@ class LoadMonitor:
             peak_foreground_rate=self.admission.peak_foreground_rate,
             demand=self.demand.averages,
             minority_scale=self._minority_scale.save_state(),
-            lateness=self._lateness,
             batch_us=self._batch_us,
             capacity_us=self._capacity_us,
         )
@@ -187,7 +158,6 @@ class LoadMonitor:
         self._relaxation = saved.relaxation
         self.admission.peak_foreground_rate = saved.peak_foreground_rate
         self.demand.averages = saved.demand
-        self._lateness = saved.lateness
         self._batch_us, self._capacity_us = saved.batch_us, saved.capacity_us
         self.set_parameters(self._parameters, self._has_store)
         # A measurement before all engines have attached would mistake the load for an overload.

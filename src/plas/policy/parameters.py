@@ -44,10 +44,12 @@ TIERED_DEFAULTS: dict[str, float | str] = {
 
 STORE_DEFAULTS: dict[str, float | str] = TIERED_DEFAULTS | {
     "slowdown_target": 2.43,
-    "restore_watermark": 0.8,
-    "pause_watermark": 0.99,
+    "overload_slowdown_target": 2.6,
+    "foreground_share": 0.96,
+    "restore_watermark": 0.94,
+    "pause_watermark": 0.98,
 }
-"""The defaults while the servers load each other's contexts from a shared store."""
+"""The defaults while the servers load contexts from their own tiers or from a shared store."""
 
 REMOVED_PARAMETERS = {
     "young_call_count": "delete it, and set foreground_share to protect more or fewer programs",

@@ -66,6 +66,9 @@ class Placement:
     """A foreground call counts only the foreground load, because it displaces the rest."""
 
     has_store = False
+    """Whether a deferred call loads its context, from a shared store or its server's own tier."""
+    can_move_contexts = False
+    """Whether it can do so on another engine."""
     parameter_defaults: ClassVar[dict[str, float | str]] = {}
 
     def __init__(
@@ -79,8 +82,8 @@ class Placement:
         self._parameters = parameters
         self._pool = pool
         self._prefixes = prefixes
-        self.queued_count = 0
-        """The calls in the shard's queue at the last measurement."""
+        self.queued_count = self.due_count = 0
+        """The calls in the shard's queue at the last measurement, and those without slack."""
 
     def can_return(self, call: OpenCall, load: EngineLoad, priority_class: PriorityClass) -> bool:
         """Return whether a call whose context is cached on `load` may bind to it at once."""
@@ -140,7 +143,7 @@ class Placement:
         if not free_loads:
             return min(loads, key=lambda load: load.promotions_end_at)
         free_loads = [load for load in free_loads if not load.blocked_s] or free_loads
-        if cached is not None and cached in free_loads and not self.has_store:
+        if cached is not None and cached in free_loads and not self.can_move_contexts:
             return cached
         return min(free_loads, key=_rank_for_promotion)
 
@@ -153,9 +156,15 @@ class Placement:
         """Return whether the new `call` may bind while earlier calls of its class wait."""
         return priority.get_class() is FOREGROUND and call.prompt_tokens < SHORT_PREFILL_TOKENS
 
-    def compute_queue_key(self, call: OpenCall, priority: Priority, now: float) -> float:
-        """Return the rank of a foreground call in the shard's queue."""
-        return -math.inf if self.passes_queue(call, priority) else now + priority.slack_s
+    def compute_queue_key(
+        self, call: OpenCall, priority: Priority, now: float
+    ) -> tuple[float, float]:
+        """Return the rank of a foreground call in the shard's queue, and when that changes."""
+        return -math.inf if self.passes_queue(call, priority) else now + priority.slack_s, math.inf
+
+    def can_be_passed(self, call: OpenCall, priority: Priority, now: float) -> bool:
+        """Return whether a call without an engine waits for other things than cache or a slot."""
+        return False
 
     def record_binding(
         self,

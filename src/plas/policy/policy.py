@@ -14,7 +14,7 @@ from plas.policy.batch_admission import BatchAdmission
 from plas.policy.call_queue import CallQueue
 from plas.policy.contexts import ContextTracker, ProgramState, get_binding, get_program_state
 from plas.policy.deadlines import DeadlinePlacement
-from plas.policy.engines import EngineLoad, EnginePool, Restriction
+from plas.policy.engines import CANDIDATE_COUNT, EngineLoad, EnginePool, Restriction
 from plas.policy.interface import Dispatcher, Rejection
 from plas.policy.load_monitor import LoadMonitor
 from plas.policy.migration import plan_returns
@@ -34,7 +34,7 @@ from plas.policy.promotion import (
 )
 from plas.policy.slots import SLOT_TOKENS, ActiveSlots, count_slots
 from plas.policy.spare_placement import SparePlacement
-from plas.policy.store_model import find_shared_tiers
+from plas.policy.store_model import find_tiers
 from plas.policy.tiers import TieredPlacement
 from plas.policy.views import EngineHandle, OpenCall, PoolMember, Program
 from plas.protocol.cost_model import ENGINE_PRESETS
@@ -59,6 +59,12 @@ from plas.protocol.priority import (
 from plas.protocol.settings import Limits, PolicySettings, TenantSettings
 
 SCHEDULE_INTERVAL_S = 0.4
+SERVICE_DRAIN_S = 150.0
+"""Over a tier, a promotion costs little, and the queue load is also the share of the engines' time
+that would run all queued calls to their ends in this time."""
+MAX_ADDITION_COST = 32
+"""A change of the engines visits all of them, so a larger pool applies several additions at once,
+at the latest in the next `schedule`."""
 ASSUMED_SPEC = EngineSpec(0, "", ENGINE_PRESETS["small-cache"])
 """A shard without engines estimates costs and limits as if it had this one."""
 
@@ -94,7 +100,9 @@ class PlasPolicy:
     def add_engine(self, engine: EngineHandle, now: float) -> None:
         self._pool.add_engine(engine)
         self._pool.get_load(engine).apply_share(self._parameters.restore_watermark, now)
-        self._handle_engine_change(now)
+        self._next_schedule_at = now
+        if len(self._pool.added_loads) > len(self._pool.loads) // MAX_ADDITION_COST:
+            self._handle_engine_change(now)
 
     def remove_engine(self, engine: EngineHandle, now: float) -> None:
         self._pool.remove_engine(engine)
@@ -108,11 +116,11 @@ class PlasPolicy:
                 load.spec = engine.spec
                 self._update_placement(now)
             else:
-                self._pool.apply_spec(load)
+                load.apply_spec()
                 load.apply_share(self._parameters.restore_watermark, now)
                 self._handle_engine_change(now)
         load.token_share = status.unshared_ratio / (load.spec.cache_tokens - status.output_tokens)
-        load.blocked_s = status.blocked_s
+        load.blocked_s, load.output_tokens = status.blocked_s, status.output_tokens
         exclusion = status.excluded_tenants, status.excluded_count
         if exclusion != (load.excluded_tenants, load.excluded_count):
             load.excluded_tenants, load.excluded_count = exclusion
@@ -231,13 +239,14 @@ class PlasPolicy:
         if load is not None:
             self._bind_call(call, load, cached, priority, now)
             return
-        key = self._placement.compute_queue_key(call, priority, now)
+        key, expires_at = self._placement.compute_queue_key(call, priority, now)
         if priority_class in SPARE_CLASSES:
             # A young program goes on while its context is cached, as it would in the foreground.
             is_cached = cached and priority_class is EXCESS and is_young
             key = self._spare_placement.compute_queue_key(call, priority_class, now)
             key = -math.inf if is_cached else key
-        self._queue_call(call, priority_class, key, is_young, now)
+        cost_us = self._estimate_backlog_us(call, now)
+        self._queue.add_call(call, priority_class, cost_us, key, is_young, expires_at)
         if priority_class is BATCH and cached is not None:
             self._queue.update_restriction(
                 call, self._spare_placement.get_restriction(call, cached)
@@ -288,6 +297,8 @@ class PlasPolicy:
     def schedule(self, now: float) -> None:
         if now < self._next_schedule_at:
             return
+        if self._pool.added_loads:
+            self._handle_engine_change(now)
         self._next_schedule_at = now + SCHEDULE_INTERVAL_S
         self._contexts.expire_idle(now)
         self._pool.update_least_loaded()
@@ -295,6 +306,9 @@ class PlasPolicy:
         had_calls = self._queue.call_count > 0
         if self._pool.loads:
             self._serve_promotions(now)
+            self._queue.restore_skipped_calls(now)
+            while (call := self._queue.get_expired_call(now)) is not None:
+                self._requeue_call(call, self._update_priority(call, FOREGROUND, now), now)
             for priority_class in filter(self._queue.has_calls, PriorityClass):
                 self._serve_queue(priority_class, now)
         if not had_calls:
@@ -348,6 +362,7 @@ class PlasPolicy:
         return PromotionCosts(specs, self._limits.context_tokens, self._settings.parameters)
 
     def _handle_engine_change(self, now: float) -> None:
+        self._pool.apply_changes()
         self._update_placement(now)
         self.apply_limits()
 
@@ -355,7 +370,7 @@ class PlasPolicy:
         loads, placement_type = self._pool.loads, Placement
         if all(load.spec.host_tier and not load.spec.is_server for load in loads):
             placement_type = TieredPlacement
-        elif find_shared_tiers(loads) is not None:
+        elif find_tiers(loads) is not None:
             placement_type = DeadlinePlacement
         if loads and placement_type is not type(self._placement):
             self._configure(placement_type)
@@ -416,8 +431,10 @@ class PlasPolicy:
             return self._spare_placement.build_priority(EXCESS, state.tenant)
         target, scale_us = monitor.slowdown_target, monitor.get_scale_us(state)
         if self._placement.has_store:  # All calls are then ordered by deadline.
-            branch_times = state.get_branch_times(call)
-            return compute_priority(call, target, scale_us, math.inf, now, weight, branch_times)
+            branch_times, open_us = state.measure_branch(call, now), state.predict_open_service_us()
+            return compute_priority(
+                call, target, scale_us, math.inf, now, weight, branch_times, open_us
+            )
         return compute_priority(call, target, scale_us, self._overdue_wait_s, now, weight)
 
     def _update_priority(self, call: OpenCall, queued_class: PriorityClass, now: float) -> Priority:
@@ -469,15 +486,17 @@ class PlasPolicy:
                 )
                 self._dispatcher.send_command(load.handle, command)
 
-    def _queue_call(
-        self, call: OpenCall, priority_class: PriorityClass, key: float, is_young: bool, now: float
-    ) -> None:
+    def _estimate_backlog_us(self, call: OpenCall, now: float) -> int:
         spec = load.spec if (load := self._pool.least_loaded) else ASSUMED_SPEC
         # The siblings of a fan-out share one recompute of their parent's context.
         shared_tokens = call.parent_tokens if call.member.scheduled_count > 1 else 0
         shared_tokens = max(shared_tokens, self._placement.count_stored_tokens(call, now))
         cost_us = estimate_promotion_us(spec, call.prompt_tokens, shared_tokens)
-        self._queue.add_call(call, priority_class, int(cost_us), key, is_young)
+        if self._placement.has_store:
+            state = get_program_state(call.member)
+            service_us = state.tenant.call_us / state.call_count  # A fan-out delays itself.
+            cost_us = max(cost_us, service_us * self._settings.get_drain_time_s() / SERVICE_DRAIN_S)
+        return int(cost_us)
 
     def _serve_promotions(self, now: float) -> None:
         """Give each engine promoted calls as fast as it serves them in the worst case."""
@@ -508,7 +527,7 @@ class PlasPolicy:
             priority = self._update_priority(call, priority_class, now)
             if (new_class := priority.get_class()).value > priority_class.value:
                 # Its siblings have added service, or its tenant has begun to flood.
-                self._queue.move_call(call, new_class, call.program.attained_service_us)
+                self._requeue_call(call, priority, now)
                 continue
             state = get_program_state(call.member)
             cached = self._contexts.find_cached_engine(call, state)
@@ -518,8 +537,9 @@ class PlasPolicy:
                 load = self._placement.select_engine(call, cached, priority, now)
             if load is None and new_class is not priority_class and not state.tenant.is_flooding:
                 # Its tenant is within its share again.
-                key = self._placement.compute_queue_key(call, priority, now)
-                self._queue.move_call(call, new_class, key)
+                self._requeue_call(call, priority, now)
+                continue
+            if load is None and new_class is FOREGROUND and self._skip_call(call, priority, now):
                 continue
             if load is None:
                 restriction = self._spare_placement.get_restriction(call, cached)
@@ -529,14 +549,30 @@ class PlasPolicy:
             self._queue.remove_call(call)
             self._bind_call(call, load, cached, priority, now)
 
+    def _requeue_call(self, call: OpenCall, priority: Priority, now: float) -> None:
+        key, expires_at = self._placement.compute_queue_key(call, priority, now)
+        if (priority_class := priority.get_class()) in SPARE_CLASSES:
+            key = call.program.attained_service_us
+        self._queue.move_call(call, priority_class, key, expires_at)
+
+    def _skip_call(self, call: OpenCall, priority: Priority, now: float) -> bool:
+        """Let later calls pass `call` for a moment, unless it needs the cache that they take."""
+        max_count = max(CANDIDATE_COUNT, len(self._pool.loads))
+        if self._queue.count_skipped_calls() >= max_count:
+            return False
+        if can_be_passed := self._placement.can_be_passed(call, priority, now):
+            self._queue.skip_call(call)
+        return can_be_passed
+
     def _measure_load(self, now: float) -> None:
         self._batch_admission.expire_admissions()
         self._monitor.measure_load(sum(map(estimate_overflow_us, self._pool.loads)), now)
         if not self._queue.call_count and self._admission.has_light_load():
             self._tenants.clear_pending_service()
         self._contexts.decay_counts(self._monitor.update_scale(now))
-        self._placement.update_engines(now)
         self._placement.queued_count = self._queue.call_count
+        self._placement.due_count = self._queue.count_foreground_calls(max_key=now)
+        self._placement.update_engines(now)
 
     def _bind_call(
         self,

@@ -26,6 +26,9 @@ BINS_PER_DOUBLING = 16
 BIN_BOUNDS_US = [2 ** (index / BINS_PER_DOUBLING) for index in range(80, 36 * BINS_PER_DOUBLING)]
 """These span 32 microseconds to 19 hours."""
 
+BranchTimes = tuple[float, float]
+"""How long a chain of calls would have run alone, and its delay."""
+
 
 class SavedScale(msgspec.Struct, array_like=True):
     scale_us: float
@@ -121,6 +124,13 @@ def update_relaxation(relaxation: float, limit_share: float, elapsed_s: float) -
     return min(max(decayed, (limit_share - low) / (high - low)), 1.0)
 
 
+def _measure_program(call: OpenCall, now: float) -> tuple[float, float]:
+    """Return how long the program of the waiting `call` would have run alone, and its delay."""
+    program = call.program
+    delay_s = program.delay_s + now - max(call.runnable_at, program.last_active_at)
+    return now - program.admitted_at - delay_s, delay_s
+
+
 def compute_priority(
     call: OpenCall,
     base_target: float,
@@ -128,25 +138,34 @@ def compute_priority(
     queue_wait_s: float,
     now: float,
     weight: float = 1.0,
-    branch_times: tuple[float, float] | None = None,
+    branch_times: BranchTimes | None = None,
+    open_service_us: float = 0.0,
 ) -> Priority:
     """Return the priority of `call`.
 
     A program's slowdown target is `base_target` up to `scale_us` of attained service, and rises
     from there. Once it leaves slack for a wait of `queue_wait_s`, the call is a background call.
-    A `weight` above 1 multiplies `scale_us`. With `branch_times`, the start and the delay of the
-    call's branch, it cannot spend the slack that other branches of its program have earned.
+    A `weight` above 1 multiplies `scale_us`. `open_service_us` counts as attained. With
+    `branch_times`, the call cannot spend the slack that other branches of its program have earned.
     """
-    program = call.program
-    ratio = program.attained_service_us / max(weight, 1.0) / scale_us
+    ratio = (call.program.attained_service_us + open_service_us) / max(weight, 1.0) / scale_us
     target = base_target * ratio**TARGET_EXPONENT if ratio > 1 else base_target
-    delay_s = program.delay_s + now - max(call.runnable_at, program.last_active_at)
-    slack_s = (target - 1) * (now - program.admitted_at - delay_s) - delay_s
+    alone_s, delay_s = _measure_program(call, now)
+    slack_s = (target - 1) * alone_s - delay_s
     if branch_times is not None:
-        started_at, delay_s = branch_times
-        delay_s += now - call.runnable_at
-        earned_s = (target - 1) * (now - started_at - delay_s)
-        slack_s = min(slack_s, earned_s + (target - base_target) * BRANCH_START_S - delay_s)
+        alone_s, delay_s = branch_times
+        earned_s = (target - 1) * alone_s + (target - base_target) * BRANCH_START_S
+        slack_s = min(slack_s, earned_s - delay_s)
     if ratio > 1 and slack_s > queue_wait_s:
         return Priority(weight=weight)
     return Priority(target, slack_s, weight=weight)
+
+
+def compute_alone_s(
+    call: OpenCall, priority: Priority, branch_times: BranchTimes | None, now: float
+) -> float:
+    """Return the time alone of the program or of the branch, whichever has set the slack."""
+    alone_s, delay_s = _measure_program(call, now)
+    if branch_times and priority.slack_s < (priority.slowdown_target - 1) * alone_s - delay_s:
+        alone_s = branch_times[0]
+    return max(alone_s, 0.0)

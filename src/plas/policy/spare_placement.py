@@ -45,7 +45,7 @@ FIRST_CALL_KEY = -1e11
 """Its sum with any time is below every attained service."""
 MAX_OUTPUT_SHARE = 0.4
 """Expected outputs take at most this share of the cache, because they can be twice as long."""
-STORE_HEADROOM = 0.2
+STORE_HEADROOM = 0.34
 """Over a store, these calls stay this far below `restore_watermark`."""
 MAX_DEADLINE_WEIGHT = 0.25
 """Over a store, they avoid an engine above this, whose calls have little slack."""

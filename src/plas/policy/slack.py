@@ -1,0 +1,86 @@
+"""Predicts the slack of an engine's bound calls, which a stock server neither paces nor reports.
+
+A call earns slack with each of its tokens, and spends it with time. All calls of an engine get one
+token per step, so one count of steps shows the progress of each, whatever their outputs are.
+"""
+
+import math
+from typing import NamedTuple
+
+from plas.policy.views import OpenCall
+
+TOLERATED_SLOWDOWN = 0.3
+"""A call's *tolerance* for delay is its slack plus this share of its time alone so far."""
+RETURN_S = 20.0
+"""The time constant with which the next call of a program that has just left becomes unlikely."""
+
+
+class _Progress(NamedTuple):
+    """A call's values at step 0, and their change per step."""
+
+    due_at: float
+    """When its tolerance ends."""
+    earned_s: float
+    alone_s: float
+    alone_step_s: float
+
+
+class EngineSlack:
+    def __init__(self) -> None:
+        self._calls: dict[OpenCall, _Progress] = {}
+        self._step_count = 0.0
+        self._counted_until = -math.inf
+        """The steps are counted up to this time, which is ahead while prefills are pending."""
+        self._return_weight = self._left_at = 0.0
+
+    def advance(self, step_s: float, now: float) -> None:
+        """Count the steps since the last change of the load. The other methods rely on this."""
+        if now > self._counted_until:
+            self._step_count += (now - self._counted_until) / step_s if self._calls else 0.0
+            self._counted_until = now
+
+    def add_call(
+        self, call: OpenCall, target: float, due_at: float, alone_s: float, alone_step_s: float
+    ) -> None:
+        """The program's slack ends at `due_at`, unless the call gets tokens."""
+        earned_s, step_count = (target + TOLERATED_SLOWDOWN) * alone_step_s, self._step_count
+        self._calls[call] = _Progress(
+            due_at + TOLERATED_SLOWDOWN * alone_s - step_count * earned_s,
+            earned_s,
+            alone_s - step_count * alone_step_s,
+            alone_step_s,
+        )
+
+    def add_prefill(self, prefill_s: float) -> None:
+        self._counted_until += prefill_s
+
+    def remove_call(self, call: OpenCall) -> None:
+        self._calls.pop(call, None)
+
+    def expect_return(self, weight: float, now: float) -> None:
+        """A call has ended, whose successor would have `weight` and need this engine's cache."""
+        self._return_weight, self._left_at = max(self.compute_return_weight(now), weight), now
+
+    def compute_return_weight(self, now: float) -> float:
+        return self._return_weight and self._return_weight * math.exp(
+            (self._left_at - now) / RETURN_S
+        )
+
+    def sum_weights(self, horizon_s: float) -> float:
+        """A call weighs 1 without tolerance, and a half with a tolerance of `horizon_s`."""
+        step_count, time, total = self._step_count, self._counted_until, 0.0
+        for due_at, earned_s, _, _ in self._calls.values():
+            tolerance_s = due_at + step_count * earned_s - time
+            total += horizon_s / (horizon_s + tolerance_s) if tolerance_s > 0 else 1.0
+        return total
+
+    def tolerates_steps(self, step_count: int, duration_s: float, max_lateness: float) -> bool:
+        """Return whether `step_count` steps in `duration_s` leave all calls within `max_lateness`.
+
+        Lateness is the delay beyond the tolerance, over the time alone.
+        """
+        steps, time = self._step_count + step_count, self._counted_until + duration_s
+        return all(
+            time - due_at - steps * earned_s <= max_lateness * (alone_s + steps * alone_step_s)
+            for due_at, earned_s, alone_s, alone_step_s in reversed(self._calls.values())
+        )
