@@ -12,7 +12,7 @@ STORE_FAILOVER_S = 4
 
 
 @pytest.fixture
-def fleet(tmp_path):
+def fleet(request, tmp_path):
     """`streams` run in the zone, and their clients use a gateway outside it."""
     with run_virtual_fleet(tmp_path, 1, has_servers=True) as fleet:
         fleet.start_host("host-0", 0)
@@ -25,7 +25,11 @@ def fleet(tmp_path):
         ]
         ports = fleet.list_gateway_ports()[:1]
         fleet.list_gateway_ports = lambda: ports
-        fleet.streams = [start_stream(fleet, user=str(index)) for index in range(2)]
+        call_id = getattr(request, "param", None)
+        fleet.streams = [
+            start_stream(fleet, call_id, call_id and f"p{index}", user=str(index))
+            for index in range(2)
+        ]
         fleet.unstreamed_call = fleet.start_calls(["unstreamed"], 1500)
         fleet.run_for(0.5)
         fleet.start_host("host-1", 0)
@@ -67,6 +71,19 @@ def test_streams_of_a_lost_zone_end_in_time_and_do_not_run_again(fleet, fault, t
 
 
 def test_streams_outlast_a_short_partition_of_their_zone(fleet):
+    lose_zone(fleet, "cut", 20)
+    for stream in fleet.streams:
+        assert_complete(fleet, stream)
+    fleet.wait_for_calls(fleet.unstreamed_call)
+    assert count_streamed_attempts(fleet) == 2
+
+
+@pytest.mark.parametrize("fleet", [None, "c0"], indirect=True)
+@pytest.mark.parametrize("has_owner", [False, True])
+def test_streams_outlast_a_short_partition_that_includes_their_gateway(fleet, has_owner):
+    fleet.zone[1] = fleet.processes["gateway-0"]
+    if not has_owner:
+        del fleet.zone[0]
     lose_zone(fleet, "cut", 20)
     for stream in fleet.streams:
         assert_complete(fleet, stream)

@@ -216,6 +216,8 @@ class Waiters:
             return target
         if not target.waiters:
             self._abandoned.add(target, cause, now)
+            if cause is Abandonment.CLIENT_LEFT and target.attempt is not None:
+                target.attempt.record.is_server_stream = False
         return target.program
 
     def _send_delta(self, waiter: Waiter, delta: OutputDelta) -> None:

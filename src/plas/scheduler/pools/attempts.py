@@ -107,6 +107,7 @@ class Attempts:
             engine.spec.engine,
             ceiling_us,
             record.output_tokens,
+            is_server_stream=call.is_streaming and engine.spec.is_server,
         )
         attempt = Attempt(
             call, program, call.member, attempt_record, engine, call, program.attained_service_us

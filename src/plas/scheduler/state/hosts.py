@@ -20,7 +20,7 @@ from plas.protocol.settings import (
 )
 from plas.scheduler.state.commits import CommitQueue, Transaction
 from plas.scheduler.state.entities import Attempt, EngineHandle
-from plas.scheduler.state.streams import list_started_streams
+from plas.scheduler.state.streams import may_have_started_stream
 
 # Generations and attempt IDs hold the epoch above this many bits, so they rise across takeovers.
 EPOCH_SHIFT = 40
@@ -239,7 +239,7 @@ def awaits_host(link: HostLink, attempt: Attempt) -> bool:
     """Return whether `attempt` stays open although its host is lost, because that can return."""
     silence_s = link.heartbeat_age_s + (0.0 if link.generation else TAKEOVER_SILENCE_S)
     can_return = not link.is_closed and silence_s <= STARTED_STREAM_TIMEOUT_S
-    return can_return and bool(list_started_streams(attempt))
+    return can_return and may_have_started_stream(attempt)
 
 
 def is_responsive(link: HostLink) -> bool:

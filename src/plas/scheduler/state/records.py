@@ -135,6 +135,8 @@ class AttemptRecord(Record):
     service_us: int = 0
     prefill_tokens: int = 0
     decode_tokens: int = 0
+    is_server_stream: bool = False
+    """Whether it was dispatched to a real server for a stream, whose client has not left."""
 
 
 class AbandonmentRecord(Record):

@@ -26,6 +26,13 @@ def list_started_streams(attempt: Attempt) -> list[Waiter]:
     return [item for item in call.streams if item.previewed_id == attempt.record.attempt_id]
 
 
+def may_have_started_stream(attempt: Attempt) -> bool:
+    """A stream that no gateway watches can be open on one that is cut off with the host."""
+    call = attempt.call
+    is_unwatched = call is not None and not (call.waiters or call.dependents)
+    return (is_unwatched and attempt.record.is_server_stream) or bool(list_started_streams(attempt))
+
+
 def is_deterministic(sampling: Sampling) -> bool:
     """Return whether the client has asked for an output that another request can repeat."""
     try:
