@@ -16,6 +16,7 @@ from tests.fault_simulation.fleet.outages import OutageScenario
 from tests.fault_simulation.fleet.recovery import RecoveryScenario
 from tests.fault_simulation.fleet.scenario import FleetScenario
 from tests.fault_simulation.fleet.servers import ServerFleetScenario
+from tests.fault_simulation.fleet.session_recovery import SessionRecoveryScenario
 from tests.fault_simulation.fleet.sharing import SharingScenario, SharingServerScenario
 from tests.fault_simulation.resizing_cluster import ResizingCluster
 
@@ -49,6 +50,7 @@ def main():
         ("--resize", ResizingCluster, "resize twice during each run"),
         ("--fleet", FleetScenario, "run whole processes, with retention, resizes and backups"),
         ("--recovery", RecoveryScenario, "replace stores of a fleet, and crash its recoveries"),
+        ("--session-recovery", SessionRecoveryScenario, "like --recovery, with sessions"),
         ("--server-fleet", ServerFleetScenario, "like --fleet, with servers behind the adapter"),
         ("--model-fleet", ModelFleetScenario, "like --fleet, with three models and a rollout"),
         ("--classes", ModelClassScenario, "like --model-fleet, with batch programs too"),

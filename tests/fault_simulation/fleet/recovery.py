@@ -71,6 +71,9 @@ class RecoveryScenario:
     remain that an intact store has, or that was acknowledged after the damage.
     """
 
+    crash_points = (Hold, ExchangeSlotMap, Release)
+    """The store operations during which a recovery can be killed."""
+
     def __init__(self, seed, policy="plas"):
         self.simulation = Simulation(seed)
         self.rng = rng = self.simulation.create_rng("scenario")
@@ -301,7 +304,7 @@ class RecoveryScenario:
         simulation, call = self.simulation, SqliteClient._call
 
         async def call_and_count(client, operation):
-            is_write = isinstance(operation, Hold | ExchangeSlotMap | Release)
+            is_write = isinstance(operation, self.crash_points)
             if is_write and simulation.running_process is self._recovery:
                 await asyncio.sleep(self.rng.choice([0, 0.1, 1]) * self.rng.random())
                 self._remaining_write_count -= 1
