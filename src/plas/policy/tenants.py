@@ -274,7 +274,7 @@ class Tenants:
         self._recent_count *= recent_decay
         tenants = self.by_name.values()
         token_us = overflow_us and overflow_us / (sum(t.bound_tokens for t in tenants) or 1)
-        self.total = TenantLoad()
+        self.total = total = TenantLoad()
         for name, tenant in list(self.by_name.items()):
             load = tenant.load
             backlog_us = tenant.waiting_us + token_us * tenant.bound_tokens
@@ -291,7 +291,11 @@ class Tenants:
             tenant.measured_waiting_us = tenant.waiting_us
             has_history = tenant.usage_us + load.rejected_us > program_us / 2
             if tenant.program_count or has_history:
-                self.total = self.total.add(load)
+                total.backlog_us += backlog_us
+                total.growth_us += load.growth_us
+                total.pending_us += load.pending_us
+                total.foreground_us += load.foreground_us
+                total.rejected_us += load.rejected_us
             else:
                 del self.by_name[name]
         self.admitted_count = sum(map(attrgetter("admitted_count"), tenants))

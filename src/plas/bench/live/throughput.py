@@ -83,6 +83,7 @@ def _build_jobs(load: Load, target: Target) -> list[ThroughputJob]:
         ThroughputJob(
             target=target,
             worker_index=index,
+            worker_count=load.worker_count,
             seed=load.seed,
             id_prefix=f"{run_id}-w{index}-p",
             program_count=split_evenly(load.program_count, load.worker_count, index),

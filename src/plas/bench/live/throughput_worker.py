@@ -20,6 +20,7 @@ from plas.runtime.config import ConfigError
 class ThroughputJob(msgspec.Struct, frozen=True):
     target: Target
     worker_index: int
+    worker_count: int
     seed: int
     id_prefix: str
     """Starts each program ID. It differs between runs, so that a fleet can be measured twice."""
@@ -43,9 +44,9 @@ class ThroughputUpdate(msgspec.Struct):
 
 
 class ThroughputWorker:
-    def __init__(self, job: ThroughputJob, driver: Driver, started_at: float) -> None:
+    def __init__(self, job: ThroughputJob, started_at: float) -> None:
         self._job = job
-        self._driver = driver
+        self._drivers: dict[int, Driver] = {}
         self._started_at = started_at
         self._rng = random.Random(f"{job.seed}/{job.worker_index}")
         self._programs = sample_programs(self._rng.getrandbits(32), job.id_prefix)
@@ -59,20 +60,33 @@ class ThroughputWorker:
         timeout_s = self._started_at + self._job.end_s - time.monotonic()
         try:
             async with asyncio.timeout(timeout_s), asyncio.TaskGroup() as tasks:
-                for _ in range(self._job.program_count):
-                    tasks.create_task(self._run_slot())
+                for index in range(self._job.program_count):
+                    tasks.create_task(self._run_slot(self._select_driver(index)))
         except* TimeoutError:
             pass
         except* PlasError as group:
             raise ConfigError(f"the benchmark failed: {group.exceptions[0]}") from None
 
-    async def _run_slot(self) -> None:
+    async def close(self) -> None:
+        for driver in self._drivers.values():
+            await driver.close()
+
+    def _select_driver(self, slot_index: int) -> Driver:
+        """Give every gateway an equal part of all workers' slots, over few connections."""
+        job = self._job
+        position = job.worker_index * job.program_count + slot_index
+        url_index = position * len(job.target.urls) // (job.worker_count * job.program_count)
+        if url_index not in self._drivers:
+            self._drivers[url_index] = Driver(job.target, url_index, history=None)
+        return self._drivers[url_index]
+
+    async def _run_slot(self, driver: Driver) -> None:
         """Run programs back to back, one call at a time, on a schedule that ignores latency."""
         job, uniform = self._job, self._rng.uniform
         due_at = self._started_at + uniform(0, job.ramp_s)
         await asyncio.sleep(due_at - time.monotonic())
         for program in self._programs:
-            session = self._driver.open_session(program, program.program_id)
+            session = driver.open_session(program, program.program_id)
             for call in program.calls:
                 now = await self._run_call(session, call)
                 due_at += job.call_interval_s * uniform(0.5, 1.5)
@@ -103,9 +117,8 @@ class ThroughputWorker:
 async def run_throughput_job(job: ThroughputJob, link: WorkerLink[ThroughputUpdate]) -> None:
     gc.disable()  # Its pauses of up to 90 ms would count as the cluster's latency.
     started_at = link.wait_for_start()
-    driver = Driver(job.target, job.worker_index, history=None)
-    worker = ThroughputWorker(job, driver, started_at)
+    worker = ThroughputWorker(job, started_at)
     try:
         await link.run_until_stopped(worker.run_slots(), worker.take_update)
     finally:
-        await driver.close()
+        await worker.close()

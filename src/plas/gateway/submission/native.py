@@ -38,6 +38,9 @@ def parse_session_hash(exchange: Exchange, request: Request) -> str:
 
 
 class NativeSubmission(CallSender):
+    _is_canonical = False
+    """Whether the body has no tools, and its messages equal the encoding of their known fields."""
+
     def __init__(
         self,
         gateway: Gateway,
@@ -93,6 +96,10 @@ class NativeSubmission(CallSender):
         submit = self.gateway.prompts.build_submit(
             self.tenant, self._program_id, self.call_id, call, is_incremental=False
         )
+        span = call.compressed_span
+        self._is_canonical = (
+            not call.tools_message and span is not None and submit.content is span[1]
+        )
         submit.request_hash, submit.created_unix_s = self.request_hash, int(time.time())
         sampling = submit.sampling
         sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
@@ -102,7 +109,7 @@ class NativeSubmission(CallSender):
         if len(submit.depends_on) > (limit := self.gateway.config.limits.dependencies_per_call):
             message = f"`depends_on` has {len(submit.depends_on)} entries; the limit is {limit}"
             raise HttpError(413, "too_many_dependencies", message)
-        if path := find_unknown_field(self.body):
+        if not self._is_canonical and (path := find_unknown_field(self.body)):
             raise build_request_error(f"invalid request body: unknown field `{path}`")
 
     def _start_operation(self, request: Submit, on_error: Resubmitter) -> None:

@@ -350,6 +350,14 @@ def _build_full_record(program: Program) -> ProgramRecord:
 
 
 def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
+    """This runs three times per call, and a comprehension would add a frame to each."""
+    attempts, members = [], []
+    for attempt in program.attempts.values():
+        attempts.append(attempt.record)
+    for model, item in program.members.items():
+        members.append(
+            MemberRecord(model, item.service_us, item.last_engine, item.awaits_tool_results)
+        )
     return ProgramRecord(
         program.admitted_at,
         program.call_count,
@@ -361,7 +369,7 @@ def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
         "",
         program.is_finished,
         calls,
-        [attempt.record for attempt in program.attempts.values()] if program.attempts else [],
+        attempts,
         program.rejection_count,
         program.rejected_s,
         program.retains_prompts,
@@ -372,10 +380,7 @@ def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
         abandonments=list(program.abandonments.values()) if program.abandonments else [],
         claimants=program.claimants,
         active_uptime_s=program.active_uptime_s,
-        members=[
-            MemberRecord(model, member.service_us, member.last_engine, member.awaits_tool_results)
-            for model, member in program.members.items()
-        ],
+        members=members,
         alias_models=program.alias_models,
         deleted_part_hashes=program.deleted_part_hashes,
         has_partial_history=program.has_partial_history,
