@@ -23,12 +23,6 @@ from plas.protocol.calls import (
 from plas.protocol.engines import Hello, ReportFrame
 from plas.protocol.models import ModelTable
 from plas.protocol.moves import (
-    ExportProgram,
-    ImportProgram,
-    ListPrograms,
-    MoveOutcome,
-    PurgeStalePrograms,
-    PurgeTenantText,
     Redirect,
     ResizeRequest,
 )
@@ -59,6 +53,7 @@ from plas.scheduler.pools.registry import ModelPools
 from plas.scheduler.pools.sharing import EngineSharing
 from plas.scheduler.resize.demand_transfer import DemandTransfer
 from plas.scheduler.resize.exports import Exporter
+from plas.scheduler.resize.handler import ResizeHandler
 from plas.scheduler.resize.imports import Importer
 from plas.scheduler.resize.stale_programs import StalePrograms
 from plas.scheduler.retention import Retention
@@ -148,6 +143,19 @@ class Shard:
         self._create_state(settings, create_policy, replay, now)
         self._create_handlers()
         self._take_over_programs(replay, now)
+        self._resize = resize = self._create_resize_handler(guard, record) if guard else None
+        if resize is not None:
+            resize.stale.unload_programs(now)
+        self._retention = Retention(
+            commits=commits,
+            programs=self.programs,
+            lifecycle=self.lifecycle,
+            loader=self._loader,
+            clock=clock,
+            log_purge=self.log_purge,
+            guard=guard,
+            exporter=resize.exporter if resize else None,
+        )
 
     def _create_state(
         self, settings: PolicySettings, create_policy: PolicyFactory, replay: Replay, now: float
@@ -259,46 +267,36 @@ class Shard:
             abandoned=self._abandoned,
             time_scale=self._time_scale,
         )
-        self._stale: StalePrograms | None = None
-        if guard is not None:
-            self._create_resize_handlers(guard)
-        self._retention = Retention(
-            commits=commits,
-            programs=programs,
-            lifecycle=lifecycle,
-            loader=self._loader,
-            clock=self.retention_clock,
-            log_purge=self.log_purge,
-            guard=guard,
-            exporter=self._exporter if guard else None,
-        )
 
-    def _create_resize_handlers(self, guard: SlotGuard) -> None:
+    def _create_resize_handler(self, guard: SlotGuard, record: ShardRecord) -> ResizeHandler:
         assert self._log is not None
-        self._demand_transfer = DemandTransfer(guard, self.pools)
-        self._exporter = Exporter(
+        commits, programs, statistics = self._commits, self.programs, self.statistics
+        exporter = Exporter(
             guard,
-            self._commits,
+            commits,
             self.call_index,
-            self.programs,
+            programs,
             self.lifecycle,
             self._aliases,
             self._abandoned,
             self._late_changes,
             self.log_purge,
             self._log.exported_programs,
-            self.statistics,
+            statistics,
             self.diversions,
         )
-        take_over_program = self._takeover.take_over_program
-        self._importer = Importer(
+        exporter.import_positions = {item.target: item for item in record.import_positions}
+        take_over = self._takeover.take_over_program
+        return ResizeHandler(
             guard,
-            self._commits,
-            self.programs,
-            self.pools,
-            self.statistics,
-            self.diversions,
-            take_over_program,
+            commits,
+            statistics,
+            self._late_changes,
+            self.log_purge,
+            exporter,
+            Importer(guard, commits, programs, self.pools, statistics, self.diversions, take_over),
+            StalePrograms(guard, commits, programs, self.lifecycle, exporter),
+            DemandTransfer(guard, self.pools),
         )
 
     def _take_over_programs(self, replay: Replay, now: float) -> None:
@@ -308,13 +306,6 @@ class Shard:
                 id_hashes = map(hash_id, (*program.history, *program.open_calls))
                 self._commits.add_call_keys(key, build_migrated_keys(key, id_hashes))
         self.programs.restore_idle_times(replay.snapshots, self._time_scale, now)
-        if self._guard is not None:
-            positions = replay.shard.import_positions if replay.shard else ()
-            self._exporter.import_positions = {item.target: item for item in positions}
-            self._stale = StalePrograms(
-                self._guard, self._commits, self.programs, self.lifecycle, self._exporter
-            )
-            self._stale.unload_programs(now)
 
     @property
     def counters(self) -> Counters:
@@ -338,7 +329,7 @@ class Shard:
             self.lifecycle.cancel_call(call, reason, now)
 
     def handle_request(self, peer: int, request: ProgramRequest, now: float) -> None:
-        table = self.pools.table
+        table, resize = self.pools.table, self._resize
         if (
             table
             and isinstance(request, (Submit, CountTokens))
@@ -353,7 +344,7 @@ class Shard:
                 self.volatile_prompts.supply_prompt(call, request.content)
         elif type(request) is Submit and self._admission.is_superseded(request):
             self._commits.add_hint(peer, Error(request.request_id, "program_finished", ""))
-        elif not (self._stale and self._stale.live_keys and self._stale.redirect(peer, request)):
+        elif not (resize and resize.stale.live_keys and resize.stale.redirect(peer, request)):
             self._loader.handle_request(peer, request, now)
 
     def handle_usage_request(self, peer: int, request: GetUsage, now: float) -> None:
@@ -366,31 +357,13 @@ class Shard:
         self._commits.add_reply(peer, reply)
 
     def handle_resize_request(self, peer: int, request: ResizeRequest, now: float) -> None:
-        assert self._guard is not None and self._stale is not None
-        self.statistics.observe_slot_map(self._guard.slot_maps.current, now)
-        if isinstance(request, ListPrograms):
-            if request.ends_resize:
-                self._late_changes.record_miss_of_all(now)
-            self._exporter.list_programs(peer, request, now)
-        elif isinstance(request, PurgeTenantText):
-            self._late_changes.record_miss(request.tenant, now)
-            self.log_purge.handle_request(peer, request)
-        elif isinstance(request, PurgeStalePrograms):
-            self._stale.handle_request(peer, request)
-        elif not self._guard.accepts_move(request.move):
-            self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
-        elif isinstance(request, ExportProgram):
-            self._exporter.export_program(peer, request, now)
-        elif isinstance(request, ImportProgram):
-            self._late_changes.record_miss(request.move.key, now, request.page.miss_age_s)
-            self._importer.import_program(peer, request, now)
-        else:
-            self._exporter.purge_program(peer, request)
+        assert self._resize is not None
+        self._resize.handle_request(peer, request, now)
 
     def purge_stale_programs(self) -> None:
         """Check the next page of stored programs. The driver calls this for a restored store."""
-        if self._stale is not None:
-            self._stale.purge_page()
+        if self._resize is not None:
+            self._resize.stale.purge_page()
 
     def handle_hello(self, peer: int, hello: Hello) -> None:
         self.hosts.handle_hello(peer, hello)
@@ -426,11 +399,8 @@ class Shard:
         for attempt in self.volatile_prompts.list_blocked_attempts():
             self.pools.by_model[attempt.member.model].attempts.abort_attempt(attempt)
         self.statistics.recorder.tick(now)
-        if self._guard is not None:
-            self.statistics.observe_slot_map(self._guard.slot_maps.current, now)
-        if self._stale is not None:
-            self._demand_transfer.apply_slot_map()
-            self._stale.unload_programs(now)
+        if self._resize is not None:
+            self._resize.tick(now)
         self.programs.retire_deferred(now)
         self.programs.evict_idle(self.pools.compute_max_live_count(now), now)
 
@@ -462,7 +432,7 @@ class Shard:
     def _start_commit(self, log: LogWriter, now: float) -> Batch | None:
         wall_time = now / self._time_scale
         is_due = self._commits.needs_commit() or log.needs_commit(wall_time)
-        nodes = self.lost_hosts, self.peak_node_counts
+        nodes, resize = (self.lost_hosts, self.peak_node_counts), self._resize
         if not is_due and nodes == self._logged_nodes:
             return None
         self._logged_nodes = nodes
@@ -482,7 +452,7 @@ class Shard:
             diverted_until_uptime_s=self.diversions.until_uptime_s,
             legacy_outages=self.retention_clock.legacy_outages,
             unreported_attempts=tuple(self._usage.unreported_attempts.values()),
-            import_positions=tuple(self._exporter.import_positions.values()) if self._guard else (),
+            import_positions=tuple(resize.exporter.import_positions.values()) if resize else (),
         )
         return log.build_batch(transaction, self.programs.live, shard_record, wall_time)
 
