@@ -37,6 +37,12 @@ MIN_IDLE_SHARE = 1 / 8
 """Idle programs keep this share of that capacity, which programs with open calls can exceed. An
 eviction drops the aliases by which a stock client's next call finds its program."""
 
+_CONVERTED_FIELDS = {"admitted_at", "attempts", "abandonments", "active_uptime_s", "members"}
+_RESTORED_FIELDS = tuple(
+    set(ProgramRecord.__struct_fields__) & set(Program.__struct_fields__) - _CONVERTED_FIELDS
+)
+"""These have the same name and form in a `Program` and in its record."""
+
 decode_snapshot = msgspec.msgpack.Decoder(ProgramSnapshot).decode
 
 
@@ -71,37 +77,17 @@ def restore_program(
         program_id,
         min(record.admitted_at, now),
         now,
-        record.call_count,
-        record.attained_service_us,
-        record.settled_service_us,
-        record.prefill_tokens,
-        record.decode_tokens,
-        record.delay_s,
-        record.is_finished,
         history=dict(zip((call.call_id for call in summaries), snapshot.summaries, strict=True)),
         history_bytes=sum(map(len, snapshot.summaries)),
         logged_prompts=bytearray().join(
             PACKED_LOCATION.pack(*location)
             for _, location in sorted(locations)[record.dropped_prompt_count :]
         ),
-        rejection_count=record.rejection_count,
-        rejected_s=record.rejected_s,
-        has_partial_history=record.has_partial_history,
-        retains_prompts=record.retains_prompts,
-        dropped_prompt_count=record.dropped_prompt_count,
-        is_inferred=record.is_inferred,
-        has_ended=record.has_ended,
-        session_alias=record.session_alias,
-        claimants=record.claimants,
         members={
             member.model: PoolMember(tenant, program_id, *msgspec.structs.astuple(member))
             for member in record.members
         },
-        alias_models=record.alias_models,
-        deleted_part_hashes=record.deleted_part_hashes,
-        deleted_indexes=record.deleted_indexes,
-        is_batch=record.is_batch,
-        has_root_span=record.has_root_span,
+        **{name: getattr(record, name) for name in _RESTORED_FIELDS},
     )
 
 
