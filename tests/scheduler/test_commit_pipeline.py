@@ -1,7 +1,7 @@
 import asyncio
 from unittest.mock import Mock
 
-from plas.scheduler.server.pipeline import CommitPipeline
+from plas.scheduler.server.pipeline import CommitPipeline, choose_commit_interval_s
 from plas.store.interface import CommitStatus, Outcome, StoreUnavailableError
 
 
@@ -51,3 +51,8 @@ def test_stalled_commit_of_a_lost_shard_does_not_delay_later_outcomes():
         assert pipeline.backlog_bytes == 0
 
     asyncio.run(run())
+
+
+def test_commit_interval_grows_with_the_schedulers_utilization():
+    intervals_s = [choose_commit_interval_s(9000, 0.001, None, share) for share in (0.3, 0.5, 4.0)]
+    assert intervals_s == [0.002, 0.003, 0.012]

@@ -322,7 +322,7 @@ class SchedulerServer:
 
     async def run_ticks(self) -> None:
         for tick in count():
-            initial_message_count = self._message_count
+            initial_message_count, initial_cpu_s = self._message_count, time.thread_time()
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
             with self._stop_on_error():
                 self._tick_shards(expires_programs=tick % EXPIRY_INTERVAL_TICKS == 0)
@@ -335,6 +335,7 @@ class SchedulerServer:
                 (self._message_count - initial_message_count) / HEARTBEAT_INTERVAL_S,
                 self._pipeline.commit_duration_s,
                 self._config.time_scale if has_servers else None,
+                (time.thread_time() - initial_cpu_s) / HEARTBEAT_INTERVAL_S,
             )
             self._announce(includes_remote_peers=False)
             self._has_events.set()

@@ -29,16 +29,22 @@ logger = logging.getLogger(__name__)
 
 
 def choose_commit_interval_s(
-    messages_per_s: float, commit_duration_s: float, server_time_scale: float | None
+    messages_per_s: float,
+    commit_duration_s: float,
+    server_time_scale: float | None,
+    utilization: float = 0.0,
 ) -> float:
     """Return the time between the starts of two commits. It is short beside a call's other waits.
 
     Those are the commit itself, and a step of a real server. Without one, the scale is None.
+    `utilization` is the scheduler's share of a core. As that nears 1, CPU time is worth more than
+    a short interval.
     """
     if messages_per_s < IDLE_MESSAGES_PER_S:
         return 0.0  # Waiting would rarely gather a second message.
     interval_s = max(MIN_COMMIT_INTERVAL_S, min(commit_duration_s, MAX_COMMIT_INTERVAL_S))
     interval_s *= min(1.0, messages_per_s / BUSY_MESSAGES_PER_S)
+    interval_s = max(interval_s, MAX_COMMIT_INTERVAL_S * min(utilization, 1.0) ** 2)
     if server_time_scale is not None:
         return max(interval_s, MAX_COMMIT_INTERVAL_S / max(server_time_scale, 1.0))
     return interval_s
