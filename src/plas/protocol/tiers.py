@@ -86,10 +86,14 @@ class TierTotals(msgspec.Struct, array_like=True, gc=False):
 
 def sum_tiers(estimates: Iterable[TierEstimate]) -> dict[TierKind, TierTotals]:
     """Omit a kind that no engine loads."""
-    totals: dict[TierKind, TierTotals] = {}
-    for estimate in estimates:
-        profiles = (estimate.local, estimate.has_local_tier), (estimate.shared, estimate.is_shared)
-        for kind, (profile, is_fast) in zip(TIER_KINDS, profiles, strict=True):
-            if profile != NO_LOADS:
-                totals.setdefault(kind, TierTotals()).add(TierTotals(1, int(not is_fast), profile))
+    totals, items = {}, list(estimates)
+    local = [(item.local, item.has_local_tier) for item in items if item.local != NO_LOADS]
+    shared = [(item.shared, item.is_shared) for item in items if item.shared != NO_LOADS]
+    for kind, pairs in zip(TIER_KINDS, (local, shared), strict=True):
+        if pairs:
+            sums = LoadProfile(
+                tuple(map(sum, zip(*(profile.hit_ratios for profile, _ in pairs), strict=True))),
+                tuple(map(sum, zip(*(profile.token_s for profile, _ in pairs), strict=True))),
+            )
+            totals[kind] = TierTotals(len(pairs), sum(not is_fast for _, is_fast in pairs), sums)
     return totals
