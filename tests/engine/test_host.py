@@ -101,6 +101,12 @@ def test_engines_move_to_the_emptier_shard(start_cluster: StartCluster, start_ho
             assert client.run_call(f"p{index}", "c0", request).status == "completed"
 
 
+def test_consecutive_engines_start_in_one_shard(start_cluster: StartCluster, start_host: StartHost):
+    cluster = start_cluster("--engines=3", "--shards=3")
+    start_host(cluster, "extra", "--engines=2", "--first-engine-index=2", "--engines-per-shard=2")
+    wait_until(lambda: get_engine_counts(cluster) == [1, 3, 1])
+
+
 def test_lag_is_logged_in_wall_time(caplog: pytest.LogCaptureFixture):
     clock = ModelClock(time_scale=10.0)
     with caplog.at_level(logging.WARNING):

@@ -80,7 +80,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=parse_non_negative_int,
         default=0,
         metavar="K",
-        help="engine i starts in shard (K + i) modulo the shard count (default: %(default)s)",
+        help="engine i starts in shard (K + i) // G modulo the shard count (default: %(default)s)",
+    )
+    # Above 1, a shard sends its prompts to fewer hosts, but the loss of a host takes more of its
+    # engines. Raise it if each cell has more than six hosts. See journal/time-budget.md.
+    parser.add_argument(
+        "--engines-per-shard",
+        type=parse_positive_int,
+        default=1,
+        metavar="G",
+        help="number of consecutive engines that start in one shard (default: %(default)s)",
     )
     add_preset_argument(parser)
     parser.add_argument(
@@ -141,7 +150,8 @@ def run(arguments: argparse.Namespace) -> int:
 
 
 def _build_spec(arguments: argparse.Namespace, index: int, shard_count: int) -> EngineSpec:
-    index_in_shard = (arguments.first_engine_index + index) // shard_count
+    group_index, offset = divmod(arguments.first_engine_index + index, arguments.engines_per_shard)
+    index_in_shard = group_index // shard_count * arguments.engines_per_shard + offset
     cache_tokens = arguments.server_cache_tokens or ENGINE_PRESETS[arguments.engine_preset]
     speed = arguments.engine_speeds[index_in_shard % len(arguments.engine_speeds)]
     host_tier = HOST_TIER_PRESETS.get(arguments.engine_preset)
@@ -163,6 +173,7 @@ async def _run_host(
         arguments.ledger_dir,
         arguments.server_url,
         arguments.first_engine_index,
+        arguments.engines_per_shard,
     )
     shard_count = config.get_shard_count(arguments.cell) or 1
     services, is_ready = [host.run], host.is_serving

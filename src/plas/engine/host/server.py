@@ -49,17 +49,19 @@ class EngineHost:
         ledger_directory: Path | None = None,
         server_urls: Sequence[str] = (),
         first_engine_index: int = 0,
+        engines_per_shard: int = 1,
     ) -> None:
         """`engine_count` includes the servers that are down. Engine i has `server_urls[i]`.
 
-        It starts in shard `first_engine_index` + i of `cell`, modulo the cell's shard count.
+        It starts in shard (`first_engine_index` + i) // `engines_per_shard` of `cell`, modulo the
+        cell's shard count.
         """
         self.name, self._incarnation = name, secrets.randbits(63)
         self._engine_count = engine_count
         self._server_urls = dict(enumerate(server_urls))
         self.on_server_assignment: Callable[[ServerAssignment], None] | None = None
         """Set if the host discovers its servers."""
-        self._first_engine_index = first_engine_index
+        self._first_engine_index, self._engines_per_shard = first_engine_index, engines_per_shard
         self._initial_shard_count = config.get_shard_count(cell) or 1
         self._cell = cell
         self.is_draining = False
@@ -155,8 +157,8 @@ class EngineHost:
 
     def add_engine(self, engine: ShareableEngine) -> None:
         index = engine.spec.engine
-        first_shard = (self._first_engine_index + index) % self._initial_shard_count
-        self._attachments.add_engine(engine, first_shard)
+        group_index = (self._first_engine_index + index) // self._engines_per_shard
+        self._attachments.add_engine(engine, group_index % self._initial_shard_count)
         if self._ledger is not None:
             self._ledger.engine_specs[index] = engine.spec
         self._set_offered(engine, True)
