@@ -41,7 +41,9 @@ def build_parser() -> argparse.ArgumentParser:
     add("--shards-per-cell", type=int, default=12)
     add("--schedulers-per-cell", type=int, default=12)
     add("--gateway-count", type=int, default=36)
-    add("--engine-host-count", type=int, default=72)
+    add("--engine-host-count", type=int, default=54)
+    add("--engines-per-shard", type=int, default=37, help="of each engine host")
+    add("--gateway-buffered-bytes", type=int, default=4 << 30)
     add("--workers-per-client", type=int, default=4)
     add("--server-speed", type=float, default=1.0, help="a load is relative to it")
 

@@ -40,7 +40,7 @@ _encode = msgspec.json.Encoder().encode
 
 
 class CallRecord(NamedTuple):
-    """A completed call. Durations count from its first request, except those of the server."""
+    """A completed call. Durations count from its first request, except the server's own."""
 
     started_s: float
     first_token_s: float
@@ -51,6 +51,8 @@ class CallRecord(NamedTuple):
     is_first: float
     shard_queue_s: float
     engine_s: float
+    server_arrival_s: float
+    """It includes the difference between two machines' clocks."""
     server_first_token_s: float
     server_total_s: float
     request_bytes: float
@@ -263,6 +265,7 @@ class Agent:
                 call.parent is None,
                 timing.shard_queue_s,
                 timing.engine_s,
+                details["arrival_unix_us"] / 1e6 - pool.run.start_at - started_s,
                 details["first_token_us"] / 1e6,
                 details["last_token_us"] / 1e6,
                 sum(map(len, parts)),

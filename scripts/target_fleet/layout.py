@@ -11,6 +11,7 @@ from plas.runtime.config import (
     AuthSettings,
     CellSettings,
     ClusterConfig,
+    GatewaySettings,
     ModelSettings,
     StoreMemberSettings,
 )
@@ -20,7 +21,8 @@ ZONE_COUNT = 3
 TENANT_COUNT = 555
 MODEL_SHARES = {"large": 0.6, "medium": 0.25, "small": 0.15}
 GOLDEN_RATIO = (5**0.5 - 1) / 2
-FILE_PORT, PROXY_PORT = 7001, 7002
+FILE_PORT, PROXY_PORTS = 7001, (7002, 7003)
+"""A call takes four file descriptors of its proxy, so each client machine has two proxies."""
 FIRST_SCHEDULER_PORT, FIRST_GATEWAY_PORT, FIRST_READINESS_PORT = 7100, 7400, 7700
 FIRST_STORE_PORT, FIRST_SERVER_PORT = 8000, 10_000
 
@@ -67,8 +69,11 @@ class Layout(msgspec.Struct):
     schedulers_per_cell: int
     gateway_count: int
     engine_host_count: int
+    engines_per_shard: int
+    """Of each engine host."""
     workers_per_client: int
     server_speed: float
+    gateway_buffered_bytes: int
 
     def list_hosts(self) -> list[str]:
         return [*dict.fromkeys(self.stores + self.controls + self.servers + self.clients)]
@@ -90,14 +95,20 @@ class Layout(msgspec.Struct):
         return [f"http://{gateway.get_address()}" for gateway in self.list_gateways()]
 
     def list_engine_hosts(self) -> list[EngineHost]:
-        hosts, cell_counts = [], Counter[int]()
+        """The hosts of a cell in one zone give each of its shards a third of its servers."""
+        hosts, counts = [], Counter[tuple[int, int]]()
         items = self._place_processes(self.servers, self.engine_host_count, FIRST_READINESS_PORT)
+        size = self.engines_per_shard
+        zone_size = round(self.server_count / self.cell_count / self.shards_per_cell / ZONE_COUNT)
         for index, item in enumerate(items):
-            count = split_evenly(self.server_count, len(items), index)
-            first_index, port = cell_counts[item.cell], FIRST_SERVER_PORT + cell_counts.total()
-            models = [choose_model((first_index + n) // self.shards_per_cell) for n in range(count)]
+            count, zone = split_evenly(self.server_count, len(items), index), index % ZONE_COUNT
+            first_index, port = counts[item.cell, zone], FIRST_SERVER_PORT + counts.total()
+            models = [
+                choose_model(zone * zone_size + n // size // self.shards_per_cell * size + n % size)
+                for n in range(first_index, first_index + count)
+            ]
             hosts.append(EngineHost(item.host, item.cell, item.port, first_index, port, models))
-            cell_counts[item.cell] += count
+            counts[item.cell, zone] += count
         return hosts
 
     def count_model_servers(self) -> Counter[str]:
@@ -128,6 +139,7 @@ class Layout(msgspec.Struct):
             shard_count=self.shards_per_cell,
             secret=derive_key("cluster"),
             fleet_id="target-fleet",
+            gateway=GatewaySettings(buffered_bytes=self.gateway_buffered_bytes),
             models=dict.fromkeys(MODEL_SHARES, ModelSettings()),
             auth=AuthSettings(
                 {derive_key(name): name for name in tenants}, [derive_key("operator")]

@@ -26,7 +26,7 @@ from plas.protocol.settings import PolicySettings
 from plas.runtime.garbage_collection import configure_garbage_collector, retain_free_heap
 from scripts.scale_out.load import MIN_OBSERVABLE_SLOWDOWN
 from scripts.target_fleet.agent import AgentPool
-from scripts.target_fleet.layout import PROXY_PORT, ZONE_COUNT, Layout
+from scripts.target_fleet.layout import PROXY_PORTS, ZONE_COUNT, Layout
 from scripts.target_fleet.servers import PRESET
 from scripts.target_fleet.workload import (
     RESUMED_SUFFIX,
@@ -84,7 +84,8 @@ async def replay_share(layout: Layout, run: Run, index: int, directory: Path) ->
         policy = PolicySettings()
         bound_s = policy.get_progress_bound_s()
         history.write(Bounds(1.0, bound_s, policy.grant_us, policy.promotion_threshold_s))
-        url = f"http://{layout.host}:{PROXY_PORT}/v1/chat/completions"
+        port = PROXY_PORTS[index // len(layout.clients) % len(PROXY_PORTS)]
+        url = f"http://{layout.host}:{port}/v1/chat/completions"
         pool = AgentPool(url, run, idle_times_s, history)
         started_at = time.monotonic() + run.start_at - time.time()
         worker = ReplayWorker(job, cast(Driver, pool), started_at)

@@ -13,7 +13,7 @@ import psutil
 from plas.deploy.data_directory import CONFIG_FILE
 from plas.launcher.cluster import watch_for_stop
 from plas.runtime.children import PLAS_COMMAND, spawn_child
-from scripts.target_fleet.layout import PROXY_PORT, Layout
+from scripts.target_fleet.layout import PROXY_PORTS, Layout
 
 PROXY_CONFIG_PATH = Path(__file__).parents[2] / "deploy" / "haproxy.cfg"
 SAMPLES_FILE = "samples.jsonl"
@@ -22,13 +22,13 @@ POLL_INTERVAL_S = 0.25
 PROCESS_FIELDS = ("user_s", "system_s", "core_wait_s", "written_bytes", "memory_bytes")
 
 
-def build_proxy_config(layout: Layout) -> str:
+def build_proxy_config(layout: Layout, port: int) -> str:
     """Return the supplied configuration with the fleet's gateways, and without TLS."""
     text = re.sub(r"    (user|group) haproxy\n", "", PROXY_CONFIG_PATH.read_text())
-    text = re.sub(r"bind :443.*", f"bind {layout.host}:{PROXY_PORT}", text)
+    text = re.sub(r"bind :443.*", f"bind {layout.host}:{port}", text)
     # Without `maxconn`, HAProxy takes as many connections as the limit on open files allows.
-    text = re.sub(r"    maxconn \d+\n", "", text)
-    text = text.replace("abns@plas", f"abns@{layout.host}")
+    text = re.sub(r"maxconn \d+", "nbthread 2", text)
+    text = text.replace("abns@plas", f"abns@{layout.host}-{port}")
 
     def repeat_lines(match: re.Match[str]) -> str:
         return "".join(
@@ -73,13 +73,14 @@ def list_commands(
                 host.cell,
                 f"--name={host.host}/{host.port}",
                 f"--first-engine-index={host.first_engine_index}",
+                f"--engines-per-shard={layout.engines_per_shard}",
                 f"--ledger-dir={directory / 'ledger'}",
                 f"--readiness-listen={host.get_address()}",
                 *(f"--server-url=http://127.0.0.1:{port}" for port in ports),
             )
-    if layout.host in layout.clients:
-        (directory / "haproxy.cfg").write_text(build_proxy_config(layout))
-        commands[f"proxy-{PROXY_PORT}"] = ["haproxy", "-db", "-f", directory / "haproxy.cfg"]
+    for port in PROXY_PORTS if layout.host in layout.clients else ():
+        (path := directory / f"haproxy-{port}.cfg").write_text(build_proxy_config(layout, port))
+        commands[f"proxy-{port}"] = ["haproxy", "-db", "-f", path]
     return commands
 
 
@@ -102,6 +103,12 @@ def measure_process_tree(pid: int) -> list[float]:
     return totals
 
 
+def count_retransmissions() -> int:
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    names, values = (line.split() for line in lines if line.startswith("Tcp:"))
+    return int(values[names.index("RetransSegs")])
+
+
 def take_sample(pids: dict[str, int]) -> dict[str, object]:
     processes = {}
     for name, pid in pids.items():
@@ -113,6 +120,7 @@ def take_sample(pids: dict[str, int]) -> dict[str, object]:
         "processes": processes,
         "cpu_s": psutil.cpu_times()._asdict(),
         "sent_bytes": {name: counters.bytes_sent for name, counters in interfaces.items()},
+        "retransmissions": count_retransmissions(),
         "free_memory_bytes": psutil.virtual_memory().available,
     }
 

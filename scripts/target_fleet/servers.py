@@ -95,6 +95,7 @@ class TokenCompletion(Completion):
         now = time.monotonic()
         first_token_at = self._first_token_at if self.sent_length else now
         return super()._build_details(result) | {
+            "arrival_unix_us": round(1e6 * (time.time() - now + self._received_at)),
             "first_token_us": round(1e6 * (first_token_at - self._received_at)),
             "last_token_us": round(1e6 * (now - self._received_at)),
         }

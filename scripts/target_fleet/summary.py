@@ -62,6 +62,7 @@ def summarize_resources(samples: dict[str, list[Sample]], start_at: float, end_a
             "stolen": cores["steal"],
             "disk_wait": cores["iowait"],
             "sent_mb_s": max(sent, default=0) / duration_s / 1e6,
+            "retransmissions": (last["retransmissions"] - first["retransmissions"]) / duration_s,
             "free_gb": last["free_memory_bytes"] / 1e9,
             "loop_s": last["loop_s"],
         }
@@ -95,8 +96,9 @@ def compute_phases(calls: np.ndarray) -> dict[str, np.ndarray]:
     return {
         "shard_queue": call.shard_queue_s,
         "host_queue": host_queue_s,
-        "path_to_first_token": before_s - call.shard_queue_s - host_queue_s,
+        "path_to_server": call.server_arrival_s - call.shard_queue_s - host_queue_s,
         "server_first_token": call.server_first_token_s,
+        "path_of_first_token": before_s - call.server_arrival_s,
         "server_decode": call.server_total_s - call.server_first_token_s,
         "path_after_last_token": call.total_s - call.server_total_s - before_s,
     }

@@ -22,7 +22,7 @@ from scripts.target_fleet.servers import DirectedStore, Directive
 from scripts.target_fleet.workload import RESUMED_SUFFIX, Run, list_live_programs, sample_programs
 
 HOSTS = [f"host{index}" for index in range(6)]
-LAYOUT = Layout("host0", HOSTS[:3], HOSTS, HOSTS, HOSTS, 4000, 3, 18, 9, 36, 54, 9, 1.0)
+LAYOUT = Layout("host0", HOSTS[:3], HOSTS, HOSTS, HOSTS, 4000, 3, 12, 9, 36, 54, 37, 9, 1.0, 1)
 
 
 @pytest.fixture
@@ -43,18 +43,30 @@ def test_each_zone_has_a_third_of_each_cell_and_model():
     )
     assert counts.total() == 4000
     for (_, _, model), count in counts.items():
-        assert count == pytest.approx(MODEL_SHARES[model] * 4000 / 9, rel=0.35)
+        assert count == pytest.approx(MODEL_SHARES[model] * 4000 / 9, rel=0.15)
     schedulers = Counter(
         (HOSTS.index(item.host) % ZONE_COUNT, item.cell) for item in LAYOUT.list_schedulers()
     )
     assert list(schedulers.values()) == [3] * 9
 
 
+def test_each_shard_starts_with_one_engine_host_in_each_zone():
+    counts = Counter(
+        (host.cell, (host.first_engine_index + index) // 37 % 12, host.port)
+        for host in LAYOUT.list_engine_hosts()
+        for index in range(len(host.models))
+    )
+    shards = [
+        (cell, shard, port % ZONE_COUNT) for (cell, shard, port), n in counts.items() if n > 30
+    ]
+    assert len(shards) == len(set(shards)) == 3 * 12 * ZONE_COUNT
+
+
 def test_proxy_configuration_has_every_gateway():
-    text = build_proxy_config(LAYOUT)
+    text = build_proxy_config(LAYOUT, 7002)
     for gateway in LAYOUT.list_gateways():
         assert text.count(f"server gateway {gateway.get_address()}\n") == 1
-        assert text.count(f"abns@host0-gateway-{gateway.port}") == 3
+        assert text.count(f"abns@host0-7002-gateway-{gateway.port}") == 3
 
 
 def test_programs_offer_the_load_and_swing_threefold(run):
