@@ -129,7 +129,7 @@ def test_idle_programs_leave_memory_least_recently_used_first(build_harness):
         harness.submit(f"c{index}")
         harness.complete_all()
     harness.advance(305, harness.host)  # The lasting loss of the second host halves the capacity.
-    assert list(harness.shard.programs.live) == [build_program_key("t", name) for name in "cda"]
+    assert harness.shard.programs.live.keys() == {build_program_key("t", name) for name in "cda"}
     harness.program_id = "b"
     assert harness.get_service_us() == 1000
 

@@ -114,10 +114,9 @@ class Programs:
         host_prompts: HostPrompts,
     ) -> None:
         self.by_key: dict[str, Program] = {}
-        self.live: OrderedDict[str, Program] = OrderedDict()
-        """The least recently active program is first."""
+        self.live: dict[str, Program] = {}
         self.idle: OrderedDict[str, Program] = OrderedDict()
-        """The live programs without an open call or attempt, in the order of `live`."""
+        """The live programs without an open call or attempt, least recently active first."""
         self._idle_batch: OrderedDict[str, Program] = OrderedDict()
         self.idle_bytes = 0
         """The size of the histories of `idle`."""
@@ -145,7 +144,6 @@ class Programs:
     def mark_active(self, program: Program, now: float) -> None:
         program.last_active_at, program.active_uptime_s = now, self._retention_clock.uptime_s
         if program.is_live:
-            self.live.move_to_end(program.key)
             self._remove_idle(program)
         else:
             program.is_live = True
@@ -178,7 +176,6 @@ class Programs:
             self.idle.move_to_end(key, last=False)
             if key in self._idle_batch:
                 self._idle_batch.move_to_end(key, last=False)
-            self.live.move_to_end(key, last=False)
 
     def retire_if_done(self, program: Program, now: float) -> None:
         """Once `program` has no open call or attempt, mark it idle, or dormant if it has ended."""

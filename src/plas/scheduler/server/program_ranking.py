@@ -21,7 +21,7 @@ def rank_programs(shard: Shard, query: ProgramQuery, now: float) -> ProgramRanki
     )
     programs = [
         program
-        for program in dict.values(shard.programs.live)
+        for program in shard.programs.live.values()
         if program.is_batch == query.is_batch
         and (not query.model or query.model in program.members)
     ]
