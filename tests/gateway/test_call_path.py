@@ -110,6 +110,16 @@ def test_only_new_messages_are_sent_unless_the_base_is_unknown(scripted):
     assert (whole.base_key, whole.body_hash) == (0, second.body_hash)
 
 
+@pytest.mark.parametrize(("ended_id", "first_index"), [("", 1), ("session~plas-1", 0)])
+def test_successor_gets_the_whole_prompt_only_for_a_new_turn(scripted, ended_id, first_index):
+    scripted.send("POST", CHAT, {"messages": CONVERSATION}, {"X-Session-Id": "session"})
+    first = scripted.owner.receive(calls.Submit)
+    scripted.owner.send(calls.Error(first.request_id, "program_finished", "", 0.0, ended_id))
+    second = scripted.owner.receive(calls.Submit)
+    assert second.program_id.startswith("session~plas-") and second.program_id != ended_id
+    assert json.loads(decompress_content(second.content)) == CONVERSATION[first_index:]
+
+
 def test_invalid_old_message_is_reported_when_the_whole_prompt_is_needed(scripted):
     messages = [CONVERSATION[0], {"role": 5}, *CONVERSATION[1:]]
     request = scripted.send("POST", CHAT, {"messages": messages}, {"X-Program-Id": "p"})

@@ -67,6 +67,19 @@ def test_ended_turn_redirects_only_a_first_send_without_a_commit(harness, has_su
     assert take_error_codes(harness) == []
 
 
+def test_hint_names_the_last_program_of_a_session_only_after_its_end(harness):
+    hints = []
+    harness.shard._commits.add_hint = lambda _peer, error: hints.append(error.program_id)
+    for program_id in ("root", "root~plas-1"):
+        harness.program_id = program_id
+        harness.submit(f"{program_id}/c0", ends_program=True, **SESSION_FIELDS)
+        if program_id != "root":
+            send_submit(harness, -1, "root", "c1", is_first_send=True, **SESSION_FIELDS)
+        harness.host.complete_next()
+        send_submit(harness, -2, "root", "c2", is_first_send=True, **SESSION_FIELDS)
+    assert hints == ["root", "", "root~plas-1"]
+
+
 def test_first_turn_is_not_redirected_before_its_end(harness):
     harness.program_id = "root"
     harness.submit("c0", **SESSION_FIELDS)

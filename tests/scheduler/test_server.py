@@ -250,6 +250,20 @@ def test_many_previews_pass_only_the_messages_of_other_connections(store):
     asyncio.run(receive_previews())
 
 
+def test_session_hint_does_not_wait_for_the_next_commit_cycle(store):
+    async def submit_turn():
+        server, gateway, task = start_server(store)
+        hint = calls.Error(1, "program_finished", "")
+        server.shards[0].admission.find_session_hint = lambda _request: hint
+        submit = build_submit(1)
+        submit.is_session_alias = True
+        server.receive_messages(gateway, [submit])
+        assert gateway.error_codes == {1: "program_finished"} and not server._inbox.requests
+        task.cancel()
+
+    asyncio.run(submit_turn())
+
+
 def test_commit_reads_a_new_program_if_its_lookup_gets_no_answer(monkeypatch, store):
     async def submit_calls():
         lookups = []

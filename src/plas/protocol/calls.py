@@ -495,6 +495,7 @@ class Error(Reply):
     retry_after_s: float = 0.0
     """In model seconds."""
     program_id: str = ""
+    """The program to resend to. With `program_finished`, the session's last one if it has ended."""
     stored_call: CallHashes | None = None
     """For the code `call_id_reused`. The gateway can still find that the request repeats it."""
 

@@ -12,7 +12,6 @@ from plas.protocol.calls import (
     PROMPT_LOST_CAUSE,
     Counters,
     CountTokens,
-    Error,
     GetUsage,
     MergeUsage,
     ProgramRequest,
@@ -218,7 +217,7 @@ class Shard:
         self._reports = ReportHandler(
             hosts, pools, lifecycle, waiters, self._usage, self._counts, self.sharing
         )
-        self._admission = admission = Admission(
+        self.admission = admission = Admission(
             diversions=self.diversions,
             limits=self.limits,
             pools=pools,
@@ -342,8 +341,8 @@ class Shard:
         elif type(request) is SupplyPrompt:
             if (call := self.waiters.find_call(peer, request.request_id)) is not None:
                 self.volatile_prompts.supply_prompt(call, request.content)
-        elif type(request) is Submit and self._admission.is_superseded(request):
-            self._commits.add_hint(peer, Error(request.request_id, "program_finished", ""))
+        elif type(request) is Submit and (hint := self.admission.find_session_hint(request)):
+            self._commits.add_hint(peer, hint)
         elif not (resize and resize.stale.live_keys and resize.stale.redirect(peer, request)):
             self._loader.handle_request(peer, request, now)
 

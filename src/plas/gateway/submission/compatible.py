@@ -267,6 +267,8 @@ class Submission(CompletionSender):
                 submit.requires_program = bool(misses)
                 if parent is not None and submit.parent is not None:
                     submit = yield from self._copy_parent_prompt(parent, submit)
+                elif error.program_id and submit.base_key and not misses:  # A new turn has no base.
+                    submit = yield from self._add_whole_prompt(submit)
             else:
                 raise self.convert_error(error)
 

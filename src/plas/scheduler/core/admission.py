@@ -1,7 +1,7 @@
 """Admits new calls, and with a first call its program."""
 
 from plas.protocol.call_keys import get_root
-from plas.protocol.calls import Submit, Wait
+from plas.protocol.calls import Error, Submit, Wait
 from plas.protocol.routing import build_program_key, split_program_key
 from plas.protocol.segments import count_tokens, find_context_overflow
 from plas.protocol.settings import Limits
@@ -71,18 +71,23 @@ class Admission:
             return program
         return aliased if _can_join(program, request, aliased.key) else program
 
-    def is_superseded(self, request: Submit) -> bool:
-        """Return whether a new call names its session's first program, which has had its turn.
+    def find_session_hint(self, request: Submit) -> Error | None:
+        """Redirect a new call that names its session's first program, which has had its turn.
 
-        A wrong answer is harmless, because a successor can admit any new call.
+        A wrong hint is harmless, because a successor can admit any new call.
         """
         if not (request.is_first_send and request.alias == request.program_id.encode()):
-            return False
+            return None
         key = build_program_key(request.tenant, request.program_id)
+        if (target := self._aliases.find(request.tenant, request.alias)) is None:
+            return None
         if (program := self._programs.live.get(key)) is not None:
-            return not program.expects_calls()
-        target = self._aliases.find(request.tenant, request.alias)
-        return target is not None and not (target.program_key == key and target.expects_calls)
+            if program.expects_calls():
+                return None
+        elif target.program_key == key and target.expects_calls:
+            return None
+        ended_id = "" if target.expects_calls else split_program_key(target.program_key)[1]
+        return Error(request.request_id, "program_finished", "", program_id=ended_id)
 
     def find_idle_program(self, program: Program, request: Submit) -> str:
         """Return the ID of the evicted program that `request` continues by its alias, or ""."""

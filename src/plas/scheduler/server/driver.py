@@ -17,6 +17,7 @@ from plas.protocol.calls import (
     GetUsage,
     Request,
     ShardStats,
+    Submit,
     SupplyPrompt,
     Unsubscribe,
 )
@@ -244,6 +245,13 @@ class SchedulerServer:
             if not isinstance(message, Request):
                 inbox.add_message(connection, message)
                 preview_count += _count_previews(message)
+            elif (
+                type(message) is Submit
+                and message.is_session_alias
+                and (shard := self.shards.get(message.shard))
+                and (hint := shard.admission.find_session_hint(message))
+            ):
+                connection.send(hint)
             elif (
                 size_bytes := inbox.request_bytes + self._pipeline.backlog_bytes
             ) < MAX_BACKLOG_BYTES or type(message) in FOLLOW_UP_TYPES:
