@@ -36,6 +36,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 ## Gateway
 
 - [gateway-programs](gateway-programs.md): inferring the programs of stock clients.
+- [turn-latency](turn-latency.md): the commits before the first call of a turn.
 - [session-programs](session-programs.md): explicit programs on the shard of their session.
 - [cell-outage](cell-outage.md): new conversations in another cell, and how their follow-ups find them.
 - [request-hash](request-hash.md): recognizing a repeat by its bytes, not by its translation.
