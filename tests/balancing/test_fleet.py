@@ -99,6 +99,16 @@ def test_shard_gets_an_engine_while_the_cell_of_the_balancer_is_down(start_fleet
     assert fleet.simulation.now - started_at < 10
 
 
+@pytest.mark.parametrize("start_fleet", ["servers"], indirect=True)
+def test_calls_without_slots_use_the_half_full_servers_of_another_shard(start_fleet):
+    fleet = start_fleet(1, 2)
+    fleet.start_calls(fleet.list_program_ids((1, 0), 4), 6000)
+    fleet.run_for(3)
+    fleet.start_calls(fleet.list_program_ids((0, 0), 6), 6000)
+    fleet.run_for(12)
+    assert ("host-1", (0, 0)) in {(host, shard) for host, shard, _ in fleet.dispatches}
+
+
 def test_backlog_uses_the_spare_engines_of_other_cells_and_returns_them(start_fleet):
     fleet = start_fleet(1, 1, 1)
     call_count = 40 if fleet.has_servers else 400

@@ -37,6 +37,8 @@ class PoolReport(msgspec.Struct, array_like=True, gc=False):
     """For each variant that no engine lists any more, the model seconds that its calls may wait."""
     batch_demand: float = 0.0
     """How many engines the batch calls would fill. `demands` omits them."""
+    lacks_slots: bool = False
+    """Whether the interactive calls outnumber the shard's part of its engines' slots."""
 
 
 class ShardReport(msgspec.Struct, array_like=True, gc=False):

@@ -23,6 +23,7 @@ class Allocation:
         """By engine name. It lacks an engine whose primary shard has not reported it."""
         self.demands = {shard: pool.demands for shard, pool in pools.items()}
         self.batch_demands = {s: p.batch_demand for s, p in pools.items() if p.batch_demand}
+        self.slotless_shards = {shard for shard, pool in pools.items() if pool.lacks_slots}
         self.counts_batch = False
         """Whether pressures and loads include `batch_demands`."""
         self.variant_needs = {shard: pool.variant_needs for shard, pool in pools.items()}

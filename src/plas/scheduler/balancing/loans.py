@@ -10,6 +10,8 @@ from plas.scheduler.balancing.allocation import Allocation
 BORROW_RATIO = 4.0
 """An overloaded shard borrows a spare engine whose load is below its pressure by this factor.
 Each loan costs recomputes, which a smaller difference does not repay (journal/fleet-servers.md)."""
+SLOTLESS_BORROW_RATIO = 1.5
+"""The same for a shard that lacks slots, whose further calls get no token until another ends."""
 RETURN_RATIO = 1.25
 RETURN_PRESSURE = 0.5
 """A shard returns an engine if it then has at most this pressure, or `RETURN_RATIO` times the load
@@ -92,7 +94,8 @@ def _lend_engine(
 ) -> bool:
     """`spare` is a heap of engines by load. Each loan can have raised those loads."""
     overload = allocation.compute_overload(shard, context_tokens, 1.0)
-    max_load = min(1.0, overload / BORROW_RATIO) if overload > 1 else 0.0
+    ratio = SLOTLESS_BORROW_RATIO if shard in allocation.slotless_shards else BORROW_RATIO
+    max_load = min(1.0, overload / ratio) if overload > 1 else 0.0
     visited, has_lent = [], False
     while spare and spare[0][0] < max_load and not has_lent:
         earlier_load, name = spare[0]

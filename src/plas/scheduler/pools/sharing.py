@@ -41,6 +41,7 @@ class EngineSharing:
         self._limits = limits
         self._demands: dict[str, dict[int, float]] = {}
         self._batch_demands: dict[str, float] = {}
+        self._lacks_slots: dict[str, bool] = {}
         self._variant_demands: dict[str, dict[str, float]] = {}
 
     def update_claims(self, now: float) -> None:
@@ -70,6 +71,7 @@ class EngineSharing:
                 list(map(self._describe_engine, engines_by_model[model])),
                 demands,
                 batch_demand=self._batch_demands.get(model, 0.0),
+                lacks_slots=self._lacks_slots.get(model, False),
             )
             for model, demands in self._demands.items()
             if engines_by_model[model] or not self._pools.is_attaching(now)
@@ -118,7 +120,7 @@ class EngineSharing:
         return min(tokens, limit_tokens)
 
     def _average_demands(self, pool: ModelPool, engines: list[EngineHandle]) -> dict[int, float]:
-        """Return the demands of the interactive calls, and update that of the batch calls."""
+        """Return the demands of the interactive calls, and update the report's other loads."""
         calls, previous = _list_scheduled_calls(pool), self._demands.get(pool.model, {})
         batch_calls = [call for call in calls if call.program.is_batch]
         self._batch_demands[pool.model] = _average(
@@ -126,6 +128,8 @@ class EngineSharing:
             self._batch_demands.get(pool.model, 0.0),
         )
         calls = [call for call in calls if not call.program.is_batch]
+        slot_count = sum(item.spec.max_num_seqs * item.share.fraction for item in engines)
+        self._lacks_slots[pool.model] = len(calls) > slot_count
         return {
             tokens: _average(demand, previous.get(tokens, 0.0))
             for tokens, demand in self._measure_demands(calls, engines).items()
