@@ -55,7 +55,8 @@ class SessionRecoveryScenario(RecoveryScenario):
             status = (await self._send_request(read, stored_id, True)).status
             if status == 200 and is_deleted:
                 self.results[:] = [item for item in self.results if item.program_id != stored_id]
-                assert (await self._send_request(deletion, stored_id, False)).status == 200
+                reply = await self._send_request(deletion, stored_id, False)
+                assert reply.status == 200, f"P1: the deletion of {stored_id!r} got {reply}"
                 status = (await self._send_request(read, stored_id, True)).status
                 assert status == 410, f"P1: {stored_id!r} gets {status} after its deletion"
                 self.counts["deletion"] += 1
