@@ -69,6 +69,8 @@ keys of every store, and adds the missing records to the held stores before it r
 - **Requests on their way.** One can have read its record before the loss, and start its program after the scan; a batch program can wait for
   minutes. It carries the gateway's map version, and a shard that knows a later recovery answers 503. The command fences the intact owners before the scan,
   so that none lacks that map. It spares a fleet without any stored ID the takeovers, which leaves a window of one heartbeat for the first such program.
+- **Intact stores** also get records, for the programs of the held ones. A second restore can bring back a program whose record the first recovery
+  had no reason to rebuild. One of the first 36 seeds of `--session-recovery` found that: a retry without the header ran again.
 - **An ID that is taken** keeps its row. That needs an undone restore, and a client that changed its header between the two histories.
 
 The first remedy was a permanent flag in the slot map, after which no request guessed. It kept new calls single, but retries without the header still

@@ -223,6 +223,21 @@ def test_recovery_rebuilds_the_record_of_every_program(start_fleet, monkeypatch,
         assert send_request(fleet, build_call("chat", "c0", session, program_id)).status == 410
 
 
+def test_program_that_a_later_restore_brings_back_gets_its_record_in_an_intact_cell(start_fleet):
+    fleet = start_fleet(2)
+    older_paths = [fleet.back_up(cell) for cell in range(2)]
+    older_paths[1] = older_paths[1].rename(older_paths[1].with_name("older"))
+    expected_body = run_call(fleet, "chat", "c0", SESSION).body
+    for backup_paths in (dict(enumerate(older_paths)), {1: fleet.back_up(1)}):
+        for cell, path in backup_paths.items():
+            fleet.stop(cell, ["store", "scheduler"])
+            fleet.restore(cell, path)
+            fleet.start(cell, ["store"])
+        fleet.recover()
+        fleet.simulation.run_for(5)
+    assert run_call(fleet, "chat", "c0").body == expected_body
+
+
 def test_rebuilt_record_moves_with_its_slot_and_follow_ups_skip_it(start_fleet):
     fleet = start_fleet(2)
     backup_path = fleet.back_up(0)

@@ -498,6 +498,15 @@ async def test_held_store_lists_its_keys_and_takes_missing_tombstones(store: Sto
     ]
 
 
+async def test_serving_store_takes_tombstones_that_name_no_hold(store: Store) -> None:
+    await store.add_tombstones(0, 0, {"a": b"record"})
+    [outcome] = await store.commit([build_batch(1, reads=[ReadProgram("a")])])
+    assert outcome.reads[0].programs == [StoredProgram("a", ProgramStatus.DELETED, b"record")]
+    await store.hold(7)
+    await store.add_tombstones(0, 0, {"b": b"delayed"})
+    assert await store.read_program_keys(0, "", 2) == ["a"]
+
+
 async def test_delayed_hold_or_release_has_no_effect(store: Store) -> None:
     for hold_version in (5, 7, 5):
         await store.hold(hold_version)

@@ -22,7 +22,7 @@ async def rebuild_forwarding_records(
     hold_version: int,
     slot_map: SlotMap,
 ) -> None:
-    """Give each program in `states` its record, if that belongs to one of `held_cells`.
+    """Give each program in `states` its record, if either belongs to one of `held_cells`.
 
     The other cells must have stored `slot_map`. Their owners are fenced before the scan, because
     only an owner with that map refuses a new program whose record was read before the hold.
@@ -36,16 +36,19 @@ async def rebuild_forwarding_records(
 
     async def add_records(address: ShardAddress, records: dict[str, bytes]) -> None:
         cell, shard = address
+        version = hold_version if cell in held_cells else 0
         await stores.run_operation(
-            [cell], lambda _, store: store.add_tombstones(hold_version, shard, records)
+            [cell], lambda _, store: store.add_tombstones(version, shard, records)
         )
 
     await stores.run_operation(states.keys() - held_cells, fence_owners)
-    async for keys in _iterate_session_keys(stores, states):
+    async for cell, keys in _iterate_session_keys(stores, states):
         records: defaultdict[ShardAddress, dict[str, bytes]] = defaultdict(dict)
         for key in keys:
             public_key = get_public_id(key)
-            if (address := slot_map.locate_key(public_key))[0] in held_cells:
+            address = slot_map.locate_key(public_key)
+            # A backup can bring back a program whose record an earlier recovery has given up.
+            if cell in held_cells or address[0] in held_cells:
                 records[address][public_key] = encode_forwarding_record(get_session_hash(key))
         for item in records.items():
             await add_records(*item)
@@ -53,8 +56,8 @@ async def rebuild_forwarding_records(
 
 async def _iterate_session_keys(
     stores: FleetStores, states: dict[int, StoreState]
-) -> AsyncGenerator[list[str], None]:
-    """Yield the keys that have stored IDs, in pages that are not empty."""
+) -> AsyncGenerator[tuple[int, list[str]], None]:
+    """Yield the keys that have stored IDs, in pages that are not empty, each with its cell."""
 
     async def read_page(cell: int, shard: int, after_key: str) -> list[str]:
         pages = await stores.run_operation(
@@ -67,4 +70,4 @@ async def _iterate_session_keys(
             keys = [""]
             while keys := await read_page(cell, row.shard, keys[-1]):
                 if session_keys := list(filter(get_session_hash, keys)):
-                    yield session_keys
+                    yield cell, session_keys

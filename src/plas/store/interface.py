@@ -398,7 +398,10 @@ class Store(Protocol):
         """Return the keys of rows of every status, in order. This works on a held store too."""
 
     async def add_tombstones(self, hold_version: int, shard: int, states: dict[str, bytes]) -> None:
-        """During that hold, add a `DELETED` row for each key in `states` that has no row."""
+        """During that hold, add a `DELETED` row for each key in `states` that has no row.
+
+        A `hold_version` of 0 means that the store is not held.
+        """
 
     async def release(self, hold_version: int, slot_map: SlotMapRow, recovery_version: int) -> bool:
         """End that hold, store `slot_map` and fence the owners. Return False after a later hold.

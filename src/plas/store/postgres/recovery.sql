@@ -50,7 +50,7 @@ DECLARE
 BEGIN
     PERFORM check_fleet();
     UPDATE layout SET is_held = is_held
-        RETURNING is_held AND hold_version = old_hold_version INTO has_hold;
+        RETURNING hold_version * is_held::integer = old_hold_version INTO has_hold;
     WITH added AS (
         INSERT INTO stored_keys
         SELECT row_shard, 'p', convert_to(unnest(row_keys), 'UTF8') WHERE has_hold

@@ -178,7 +178,7 @@ class SqliteDatabase:
         return [row.key for row in result.programs]
 
     def add_tombstones(self, hold_version: int, shard: int, states: dict[str, bytes]) -> None:
-        query = "SELECT 1 FROM layout WHERE is_held AND hold_version = ?"
+        query = "SELECT 1 FROM layout WHERE hold_version * is_held = ?"
         with self.transaction():
             if self._execute(query, (hold_version,)).fetchall():
                 status = int(ProgramStatus.DELETED)
