@@ -13,7 +13,7 @@ MEASURE_HEAP = """
 from pathlib import Path
 from plas.runtime.huge_pages import collapse_heap
 objects = [float(index) for index in range(1_000_000)]
-collapse_heap()
+collapse_heap(set())
 assert sum(objects) == 499_999_500_000
 print(Path("/proc/self/smaps_rollup").read_text())
 """

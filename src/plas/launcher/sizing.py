@@ -21,7 +21,7 @@ class RoleRates:
 
 SIMULATED_RATES = RoleRates(cell=7000, scheduler=1200, gateway=1500, engine_host=2000)
 """Unstreamed native calls on simulated engines."""
-SERVER_RATES = RoleRates(cell=7000, scheduler=400, gateway=250, engine_host=250)
+SERVER_RATES = RoleRates(cell=7000, scheduler=400, gateway=300, engine_host=300)
 """Streamed calls with whole histories, on servers that send one chunk per token."""
 
 

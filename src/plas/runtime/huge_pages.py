@@ -12,6 +12,8 @@ from pathlib import Path
 
 HUGE_PAGE_MODE_PATH = Path("/sys/kernel/mm/transparent_hugepage/enabled")
 COLLAPSE_INTERVAL_S = 3.0
+PASSES_PER_VISIT = 20
+"""A freed arena splits its huge page, but even a call without effect interrupts all cores."""
 PAGE_BYTES = 2 << 20
 MAX_COPY_SHARE = 0.05
 MADV_COLLAPSE = 25
@@ -29,8 +31,8 @@ def start_heap_collapse() -> None:
         threading.Thread(target=_repeat_collapse, name="huge-pages", daemon=True).start()
 
 
-def collapse_heap() -> None:
-    """Collapse the allocator's arenas. A range that fails only keeps its small pages.
+def collapse_heap(visited_addresses: set[int]) -> None:
+    """Collapse the allocator's new arenas. A range that fails only keeps its small pages.
 
     Each copy blocks the page faults of all threads, so copies take a small share of the time.
     glibc's heap is left out: it holds prompts, and can grow by 100 MB/s.
@@ -38,7 +40,9 @@ def collapse_heap() -> None:
     madvise = ctypes.CDLL(None).madvise
     for bounds in _ANONYMOUS_MAPPING.findall(Path("/proc/self/maps").read_bytes()):
         start, end = (int(bound, 16) for bound in bounds)
-        for address in range(start + -start % PAGE_BYTES, end - PAGE_BYTES + 1, PAGE_BYTES):
+        addresses = range(start + -start % PAGE_BYTES, end - PAGE_BYTES + 1, PAGE_BYTES)
+        for address in set(addresses) - visited_addresses:
+            visited_addresses.add(address)
             started_s = time.thread_time()
             madvise(ctypes.c_void_p(address), ctypes.c_size_t(PAGE_BYTES), MADV_COLLAPSE)
             time.sleep((time.thread_time() - started_s) / MAX_COPY_SHARE)
@@ -46,5 +50,7 @@ def collapse_heap() -> None:
 
 def _repeat_collapse() -> None:
     while True:
-        time.sleep(COLLAPSE_INTERVAL_S)
-        collapse_heap()
+        visited_addresses: set[int] = set()
+        for _ in range(PASSES_PER_VISIT):
+            time.sleep(COLLAPSE_INTERVAL_S)
+            collapse_heap(visited_addresses)

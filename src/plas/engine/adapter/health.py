@@ -21,6 +21,7 @@ from plas.engine.adapter.canary import (
 )
 from plas.engine.adapter.chunks import Completion
 from plas.engine.adapter.client import ServerClient, ServerError
+from plas.engine.adapter.connection_pool import IDLE_TIMEOUT_S
 from plas.engine.adapter.discovery import (
     Model,
     ModelMismatchError,
@@ -39,8 +40,9 @@ from plas.engine.host.server import EngineHost
 from plas.protocol.settings import STARTED_STREAM_TIMEOUT_S
 
 PROBE_INTERVAL_S = 0.5
-STREAMING_PROBE_INTERVAL_S = 2.0
-"""Tokens show a server's health, so its probes only follow its models. Each costs about 0.4 ms."""
+STREAMING_PROBE_INTERVAL_S = IDLE_TIMEOUT_S - 1.5 * PROBE_INTERVAL_S
+"""Tokens show a server's health, so its probes only follow its models. Each costs about 0.4 ms, or
+a TLS handshake if its connection has timed out."""
 SILENCE_TIMEOUT_S = 2.0
 """Wall seconds without any work after which a server with a free slot gets a canary."""
 STALL_TIMEOUT_S = 8.0
