@@ -32,10 +32,11 @@ from plas.protocol.engines import (
     Snapshot,
     Stream,
 )
-from plas.protocol.settings import DISCONNECTED_HOST_LEASE_S, HOST_LEASE_S
+from plas.protocol.settings import DISCONNECTED_HOST_LEASE_S, HEARTBEAT_INTERVAL_S, HOST_LEASE_S
 
 # In wall seconds: how stale the owner's count of a call's output tokens can be.
 PROGRESS_INTERVAL_S = 5.0
+TICKS_PER_S = round(1 / HEARTBEAT_INTERVAL_S)
 MAX_LEASELESS_TICKS = 16
 """Counted in heartbeats, so that a pause of the host does not look like a failure of the shard."""
 
@@ -87,6 +88,7 @@ class EngineGroup:
         self._claims: dict[str, PoolClaim] = {}
         self._shares: dict[int, EngineShare] = {}
         self._leaseless_tick_count = 0
+        self._tick_count = 0
         self._sent_count = 0
         self._received_count = 0
         self._last_received_at = -math.inf
@@ -271,10 +273,9 @@ class EngineGroup:
         if not self.is_attached:
             self._send_hello()
             return
-        if now - self._progress_reported_at >= self._time_scale:
-            self._progress_reported_at = now
+        if indexes := self._list_reporting_engines(now):
             min_interval_s = PROGRESS_INTERVAL_S * self._time_scale
-            self._report_progress(self.engines, now, min_interval_s, streaming_only=False)
+            self._report_progress(indexes, now, min_interval_s, streaming_only=False)
         self._send_reports(now)
 
     def flush(self, now: float) -> None:
@@ -282,6 +283,17 @@ class EngineGroup:
             self._reports.clear()  # The next snapshot replaces them.
         elif self._reports:
             self._send_reports(now)
+
+    def _list_reporting_engines(self, now: float) -> list[int]:
+        """Return each engine once a second. Servers take turns, or streams would wait for all."""
+        if is_due := now - self._progress_reported_at >= self._time_scale:
+            self._progress_reported_at = now
+        self._tick_count += 1
+        return [
+            index
+            for position, (index, engine) in enumerate(self.engines.items(), self._tick_count)
+            if (position % TICKS_PER_S == 0 if engine.spec.is_server else is_due)
+        ]
 
     def _report_progress(
         self, indexes: Iterable[int], now: float, min_interval_s: float, streaming_only: bool

@@ -22,7 +22,10 @@ def select_slice(engine_index: int, shard: int, shard_count: int) -> int:
 
 
 class PollTimer:
-    """Calls `on_tick` after each slice. A tick whose slice is empty does not wake the process.
+    """A tick whose slice is empty does not wake the process.
+
+    `on_tick` sends reports. It precedes each slice, so that a first token does not wait for those
+    reads, and follows a slice only if no other is imminent.
 
     Ticks follow Unix time. A shard therefore gets the previews of all its hosts together, and can
     relay them in one frame per gateway.
@@ -75,6 +78,7 @@ class PollTimer:
         """
         get_time = asyncio.get_running_loop().time
         deadline = 2 * get_time() - self._ended_at
+        self._on_tick()
         last_tick = max(self._get_current_tick(), self._tick)
         for tick in range(self._tick, min(last_tick + 1, self._tick + SLICE_COUNT)):
             polls = self._slices[tick % SLICE_COUNT]
@@ -85,5 +89,6 @@ class PollTimer:
                 break
         skipped_count = (last_tick - tick) // SLICE_COUNT * SLICE_COUNT  # Whole periods.
         self._set_timer(tick + skipped_count + 1)
-        self._on_tick()
+        if not self.is_imminent():
+            self._on_tick()
         self._ended_at = get_time()
