@@ -13,6 +13,24 @@ A model that wrote none of these changes compared each with its promise.
 | The search for expired text waited for the log's lifetime, and `stock_clients` keeps 4 s of log | `test_deleted_text.py` searches at once, with the default log. SQLite backups pass. The store's log is an expected failure: it keeps a program's text for about 20 minutes, as store.md says. Only a tenant's deletion [purges it](bugs/deleted-tenant-text-stays-in-log.md) |
 | The growth tests ran only with a threshold of 120 s | `test_growth_with_defaults.py` runs most of their loads with the defaults |
 
+## Changes in 0.5.0
+
+Another model, which wrote none of them, judged these. It wrote the two replacements, and nobody else has judged those.
+
+| Change | State |
+|---|---|
+| A deleted program can get 404 only once `retention_s` has passed since its last call | Stricter. Before, any time was accepted |
+| A program with the ID of an expired one has no alias bindings | Equals the limit "Names". It trusts the shard's index of the call, but only for a program whose tombstone can expire |
+| The build that omits histories keeps the base of a repeated attempt | As strict: the simulation must still report the wrong text. Only the planted defect changed |
+| A call's miss no longer rejects a finish of its program | No check changed. The product did, and a cancellation of that call is still rejected |
+| A cancelled or failed call of a real server may be charged its ceiling | Equals engines.md: an interrupted request is charged its bound |
+| A cancelled call without a ledger line may be charged the run's highest ceiling in an outage | Was weaker than Charge, because any outage counted. Replaced: the outage must cost an engine |
+| A real server's first attempt can vanish without a fault | Equals Rerun, since that attempt did no work. **Weaker for Charge:** the gap allows one ceiling, which the rerun check used to report. An exact check needs a ledger line for each returned attempt |
+| The mixed-traffic simulation skipped P3 for an attempt that its server had recomputed | Was weaker than the limit "Recomputes in a server", because it excused all of the attempt's work. Replaced: only the recompute is excused |
+| The tests of a lost forwarding record | Stricter: the expected failure now passes, for live, finished and deleted programs |
+| The rolling upgrade's time scale fell from 10 to 3 | As strict: no limit changed, and the run gained a second model and streams on servers |
+| The total of spare calls in `--classes` omits those of other shards | As strict. The field began to include them, which failed 29 of 40 seeds |
+
 ## Growth with the default settings
 
 No program waited over 616 s, so P5 held. Single calls missed the target `progress_bound_s` of 900 s in two

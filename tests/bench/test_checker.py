@@ -246,13 +246,16 @@ def test_cancelled_call_of_a_server_is_charged_its_ceiling(status, excess_us, ex
     assert run.list_failed_checks() == expected
 
 
-@pytest.mark.parametrize(("has_outage", "expected"), [(True, []), (False, ["overcharge"])])
-def test_cancelled_call_without_a_line_is_charged_only_in_an_outage(has_outage, expected):
+@pytest.mark.parametrize(
+    ("target", "expected"), [("host-1", []), ("gateway", ["overcharge"]), ("", ["overcharge"])]
+)
+def test_cancelled_call_without_a_line_is_charged_only_if_a_host_is_lost(target, expected):
     run = Run()
     run.ledger[-1].ceiling_us = 50 * GRANT_US
     run.add_call_c(build_result(22.0, "c", 3, status="cancelled"))
     run.records.append(Total(24.0, *KEY, 23.0, 4000 + 50 * GRANT_US))
-    run.records += [Outage("kill", "host-1", 20.5, 21.0, ("host-1/",))] * has_outage
+    prefixes = ("host-1/",) * (target == "host-1")
+    run.records += [Outage("kill", target, 20.5, 21.0, prefixes)] * bool(target)
     assert run.list_failed_checks() == expected
 
 

@@ -16,6 +16,7 @@ from plas.bench.simulator.settings import EngineFailure, SimulationSettings
 from plas.bench.simulator.shard import ShardSimulation
 from plas.bench.simulator.stock_engine import StockEngine
 from plas.bench.workload import WorkloadCall, WorkloadProgram, write_workload
+from plas.engine.adapter.attempt import compute_call_service_us
 from plas.engine.simulated.context_store import ContextStore
 from plas.protocol.calls import Submit, Wait
 from plas.protocol.engines import Finished
@@ -84,10 +85,13 @@ def draw_settings(rng):
     )
 
 
-def has_recomputed(engine, report):
-    """Return whether the server has preempted a complete request, which its usage hides."""
+def measure_visible_work_us(engine, report):
+    """Omit the recompute after the server has preempted a request, which its usage hides."""
     dispatch = engine._sent.get(report.attempt_id)
-    return dispatch and report.prefill_tokens > dispatch.prompt_tokens - report.cached_tokens
+    if not dispatch or report.prefill_tokens <= dispatch.prompt_tokens - report.cached_tokens:
+        return report.service_us
+    token_counts = dispatch.prompt_tokens, report.cached_tokens, report.decode_tokens
+    return compute_call_service_us(*token_counts)
 
 
 class MixedTraffic(ShardSimulation):
@@ -125,8 +129,7 @@ class MixedTraffic(ShardSimulation):
             for report in engine._backend.reports:
                 if type(report) is Finished:
                     self.counts[report.outcome] += 1
-                    if not has_recomputed(engine, report):
-                        self._work_us[report.attempt_id] += report.service_us
+                    self._work_us[report.attempt_id] += measure_visible_work_us(engine, report)
             deliver_output(engine, now)
 
         with (

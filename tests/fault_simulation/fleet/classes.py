@@ -33,7 +33,8 @@ def check_class_totals(policy):
     queued_count = sum(t.queued_count for t in policy._monitor.batch_tenants.by_name.values())
     expected_count = sum(state.call_count - state.bound_count for state in batch_states)
     assert queued_count == expected_count, "class: the queued batch calls differ"
-    spare_count = sum(load.spare_call_count for load in policy._pool.loads)
+    loads = policy._pool.loads
+    spare_count = sum(item.spare_call_count - item.other_spare_call_count for item in loads)
     assert 0 <= spare_count <= sum(state.bound_count for state in states), "class: bound calls"
 
 

@@ -134,7 +134,12 @@ def check_service_ceiling(evidence: Evidence, program: ProgramLog) -> Iterator[V
         if call.results and call.results[0].status != "completed":
             if call.ceilings_us:
                 numbers.add(max(call.ceilings_us))  # A real server's interrupted request.
-            elif evidence.find_outages(call.find_earliest_admission(), call.results[0].at):
+            elif any(
+                outage.lost_engine_prefixes
+                for outage in evidence.find_outages(
+                    call.find_earliest_admission(), call.results[0].at
+                )
+            ):
                 allowance_us += evidence.max_ceiling_us  # A lost host has written no line.
         for number in numbers:
             allowance_us += _compute_unused_grant_us(evidence, call, number)
