@@ -6,10 +6,16 @@ import json
 import pytest
 
 from plas.engine.adapter.client import ServerError
-from plas.engine.adapter.conversation import assemble_conversation
+from plas.engine.adapter.conversation import (
+    AssembledPrompt,
+    assemble_conversation,
+    build_conversation,
+    extend_prompt,
+)
 from plas.engine.adapter.requests import select_max_tokens
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.token_count import TokenCounter
+from plas.protocol.calls import PromptPart
 from plas.protocol.engines import Dispatch, Sampling
 from tests.engine.server_harness import PROMPT_PARTS
 
@@ -18,9 +24,10 @@ LIMIT_TOKENS, ESTIMATED_TOKENS = 10_000, 100
 
 class Tokenizer:
     def __init__(self, token_count):
-        self.token_count = token_count
+        self.token_count, self.request_count = token_count, 0
 
     async def fetch(self, *_arguments):
+        self.request_count += 1
         if self.token_count is None:
             raise ServerError("no such route", 404)
         return json.dumps({"count": self.token_count}).encode()
@@ -76,3 +83,26 @@ def test_exact_max_tokens_is_rejected_as_by_the_server(kind, max_tokens, is_reje
     conversation.has_exact_max_tokens = True
     counter = TokenCounter(Tokenizer(100), info, LIMIT_TOKENS)
     assert bool(asyncio.run(counter.enforce_limit(dispatch, conversation, None))) == is_rejected
+
+
+@pytest.mark.parametrize(
+    ("new_message", "options", "request_count"),
+    [
+        ({"content": "a" * 1000}, b"", 1),
+        ({"content": "a" * 3000}, b"", 2),
+        ({"content": "a"}, b'{"chat_template_kwargs":{"keep_thinking":true}}', 2),
+        ({"content": [{"type": "image_url"}]}, b"", 2),
+        ({"role": "tools", "content": [{"function": {"name": "run"}}]}, b"", 2),
+    ],
+)
+def test_follow_up_is_counted_only_if_it_can_reach_the_limit(new_message, options, request_count):
+    info, tokenizer = ServerInfo(kind="vllm", model="m", context_tokens=100_000), Tokenizer(5000)
+    counter, prompt = TokenCounter(tokenizer, info, LIMIT_TOKENS), AssembledPrompt()
+    for message, call_options in (({"content": "a" * 20_000}, b""), (new_message, options)):
+        content = json.dumps([{"role": "user", **message}]).encode()
+        prompt = extend_prompt(prompt, [PromptPart(content, None)])
+        sampling = Sampling(100, options=call_options)
+        dispatch = Dispatch(0, 0, "t", "p", "c", 1, b"", 5000, sampling, 0, 0, 0.0)
+        conversation = build_conversation(prompt, call_options)
+        assert asyncio.run(counter.enforce_limit(dispatch, conversation, None)) is None
+    assert tokenizer.request_count == request_count

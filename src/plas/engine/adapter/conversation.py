@@ -72,6 +72,15 @@ class AdaptedPrefix(msgspec.Struct, gc=False):
     """The parts of those messages that affect the options and the tools of a request."""
 
 
+class PromptCount(msgspec.Struct, gc=False):
+    """What the latest count of a prompt's leading messages has shown. It changes in place."""
+
+    excess_tokens: int = 0
+    """How far their `Conversation.max_prompt_tokens` has exceeded that count."""
+    inputs: tuple[object, ...] = ()
+    """What else has affected it."""
+
+
 class Conversation(msgspec.Struct, gc=False):
     messages: list[msgspec.Raw] = []
     """Each item is one JSON object, or several that are separated by commas."""
@@ -81,6 +90,7 @@ class Conversation(msgspec.Struct, gc=False):
     """If not empty, the `model` that selects a variant on the server."""
     max_prompt_tokens: int | None = None
     """An upper bound of the server's count, or None if the prompt has a media part."""
+    count: PromptCount = msgspec.field(default_factory=PromptCount)
     has_media_uuid: bool = False
     needs_adaptation: bool = False
     """A message has a `TranslatedMessage.source_api`."""
@@ -154,6 +164,7 @@ class AssembledPrompt(msgspec.Struct, gc=False):
     has_media_uuid: bool = False
     needs_adaptation: bool = False
     adapted_prefix: AdaptedPrefix = msgspec.field(default_factory=AdaptedPrefix)
+    count: PromptCount = msgspec.field(default_factory=PromptCount)
     new_bytes: int = 0
     """The memory that it does not share with its base."""
 
@@ -168,7 +179,7 @@ def assemble_conversation(
 @raise_as_invalid_prompt
 def extend_prompt(base: AssembledPrompt, parts: list[PromptPart]) -> AssembledPrompt:
     """Raises `InvalidPromptError`. The cost depends only on `parts`, unless the chain branches."""
-    prompt = msgspec.structs.replace(base, new_bytes=0)
+    prompt = msgspec.structs.replace(base, new_bytes=0, count=msgspec.structs.replace(base.count))
     if len(base.shared_messages) > base.item_count:
         _copy_messages(prompt, base.item_count)
     for part in parts:
@@ -188,6 +199,7 @@ def build_conversation(prompt: AssembledPrompt, options: bytes) -> Conversation:
         prompt.shared_messages[: prompt.item_count],
         prompt.tools,
         _options_decoder.decode(options) if options else {},
+        count=prompt.count,
         has_media_uuid=prompt.has_media_uuid,
         needs_adaptation=prompt.needs_adaptation,
         adapted_prefix=prompt.adapted_prefix,

@@ -7,7 +7,12 @@ import msgspec
 
 from plas.engine.adapter.canary import CANARY_MESSAGE
 from plas.engine.adapter.client import ServerClient, ServerError
-from plas.engine.adapter.conversation import Conversation, InvalidPromptError, assemble_conversation
+from plas.engine.adapter.conversation import (
+    TEMPLATE_TOKENS,
+    Conversation,
+    InvalidPromptError,
+    assemble_conversation,
+)
 from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.server_info import ServerInfo
 from plas.protocol.calls import PromptPart
@@ -85,13 +90,17 @@ class TokenCounter:
 
         The server enforces its own context length. If the limit is below that, a prompt that can
         reach it together with its output is counted first, as is one that may be truncated. Without
-        a count, the estimate decides only if the operator has lowered the limit.
+        a count, the estimate decides only if the operator has lowered the limit. A count also holds
+        for the prompts that extend this one, so only their new messages need the bound.
         """
         sampling, server_tokens = dispatch.sampling, self._info.context_tokens
         limit_tokens = sampling.get_context_limit(self._limit_tokens)
         limit_tokens = min(limit_tokens, server_tokens or limit_tokens)
         is_server_limit = limit_tokens == server_tokens
         max_prompt_tokens = conversation.max_prompt_tokens or limit_tokens
+        if (count := conversation.count).excess_tokens and conversation.max_prompt_tokens:
+            is_valid = count.inputs == self._list_count_inputs(dispatch, conversation)
+            max_prompt_tokens -= count.excess_tokens if is_valid else 0
         if max_prompt_tokens + sampling.max_tokens <= limit_tokens:
             return None
         if is_server_limit and not sampling.truncates_prompt:
@@ -160,12 +169,24 @@ class TokenCounter:
             token_count = await self._count_tokens(conversation, tenant_salt)
         except ServerError:  # The completion request meets the same error, and handles it.
             return dispatch.prompt_tokens if is_lowered and not is_at_limit else None
+        # A later message can reveal a deferred tool, and takes fewer bytes than that.
+        has_deferred_tools = b'"defer_loading"' in bytes(conversation.tools or b"")
+        if token_count and conversation.max_prompt_tokens and not has_deferred_tools:
+            count = conversation.count
+            count.excess_tokens = conversation.max_prompt_tokens - token_count - TEMPLATE_TOKENS
+            count.inputs = self._list_count_inputs(dispatch, conversation)
         if token_count is not None or not is_lowered:
             return token_count
         if not is_at_limit:
             return dispatch.prompt_tokens
         text_tokens = sum(map(len, conversation.messages)) // BYTES_PER_TOKEN
         return max(text_tokens, limit_tokens)  # The dispatch's estimate is clipped.
+
+    def _list_count_inputs(
+        self, dispatch: Dispatch, conversation: Conversation
+    ) -> tuple[object, ...]:
+        model = conversation.variant_model or self._info.model
+        return self._info.kind, model, dispatch.sampling.options, conversation.tools
 
     async def _count_tokens(
         self, conversation: Conversation, tenant_salt: str | None
