@@ -10,8 +10,9 @@ import math
 
 from plas.policy.tenants import SHARE_S, Tenant, Tenants
 
-YOUNG_LOAD = 0.6
-"""The share of the engines' time that young calls can take. Steps then take 2.5 times as long."""
+YOUNG_LOAD = 0.5
+"""The share of the engines' time that young calls can take. At `slowdown_target`, all calls get
+0.59, which must also cover older programs and recomputes."""
 BURST_S = 2.0
 """A tenant floods once its backlog in the fluid queue exceeds this much of the engines' time."""
 MIN_PROGRAM_COUNT = 8
