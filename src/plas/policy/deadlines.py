@@ -281,7 +281,8 @@ def _can_hold(call: OpenCall, load: EngineLoad, watermark: float, is_due: bool) 
     if is_due and load.spec.can_preempt:
         held_tokens = load.foreground_tokens
     has_cache = (held_tokens + call.prompt_tokens) * load.token_share <= watermark
-    return (has_cache or held_tokens <= load.other_tokens) and has_slot(
+    other_tokens = load.other_tokens + load.other_spare_tokens
+    return (has_cache or held_tokens <= other_tokens) and has_slot(
         call, load, FOREGROUND if is_due else BACKGROUND
     )
 
