@@ -278,6 +278,20 @@ def test_context_that_a_lost_host_can_have_held_avoids_the_reserved_engine():
     assert fleet.bound_engines[turn] is not reserved
 
 
+@pytest.mark.parametrize(("old_hit_ratio", "is_reserved"), [(1.0, True), (0.7, False)])
+def test_context_that_a_full_store_can_have_evicted_avoids_the_reserved_engine(
+    old_hit_ratio, is_reserved
+):
+    profile = LoadProfile((1.0,) + (old_hit_ratio,) * (AGE_BIN_COUNT - 1), LOADS.token_s)
+    fleet = StoreFleet(8, TierEstimate(True, True, 16, profile, profile))
+    previous, *parents = fleet.start_programs("p", 50, pause_s=200)
+    fleet.reserve_engine()
+    for parent in parents:
+        fleet.submit_follow_up(parent)
+    turn = fleet.submit_turn("turn", previous)
+    assert fleet.bound_engines[turn].policy_state.is_reserved == is_reserved
+
+
 def test_reserved_engine_takes_all_calls_while_many_are_due():
     fleet = StoreFleet(8)
     fleet.reserve_engine()

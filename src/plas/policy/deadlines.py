@@ -142,6 +142,7 @@ class DeadlinePlacement(Placement):
         late_s = max(min(now - call.wait_started_at, -urgency.slack_s), 0.0)
         max_recompute_s = HORIZON_STEPS * self._step_s + RECOMPUTE_WEIGHT * late_s
         hosts = {load.handle.incarnation for load in copies}
+        can_miss = stored is not None and self._store.can_have_evicted(now - stored.used_at)
         best, best_cost = None, math.inf
         for load in loads:
             cached_tokens, load_s = self._store.predict_start(load, copies, stored, now)
@@ -154,7 +155,8 @@ class DeadlinePlacement(Placement):
             tolerance_s = urgency.tolerance_s + prefill_s - recompute_s
             if is_low_latency := tolerance_s < LOW_LATENCY_STEPS * self._step_s:
                 self._reserve_needed_at = now
-            elif load.is_reserved and not all(item.is_reserved for item in eligible):
+            avoids_reserve = can_miss or not is_low_latency
+            if load.is_reserved and avoids_reserve and not all(x.is_reserved for x in eligible):
                 continue
             step_s = load.advance_slack(now)
             own_s = _predict_delay_s(load, step_s, load_s, now) + prefill_s

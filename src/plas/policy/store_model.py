@@ -8,6 +8,7 @@ from plas.policy.engines import EngineLoad
 from plas.policy.prefix_index import Copies, Copy
 from plas.protocol.tiers import NO_TIERS, LoadProfile, TierEstimate, find_age_bin
 
+RELIABLE_HIT_SHARE = 0.9
 LOSS_INTERVAL_S = 60.0
 """Engines that leave within this time of each other count as one loss."""
 
@@ -81,6 +82,11 @@ class StoreModel:
         A context is found or lost as a whole, so a mean over both cases would describe neither.
         """
         return self.tiers.local.hit_ratios[find_age_bin(age_s)] >= 0.5
+
+    def can_have_evicted(self, age_s: float) -> bool:
+        """Return whether contexts of that age miss notably more often than the youngest."""
+        hit_ratios = self.tiers.local.hit_ratios
+        return hit_ratios[find_age_bin(age_s)] < RELIABLE_HIT_SHARE * hit_ratios[0]
 
     def count_cached_tokens(self, copies: Copies, stored: Copy | None, now: float) -> int:
         """Return the most that `predict_start` finds on the engines which hold a copy."""
