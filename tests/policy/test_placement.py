@@ -6,6 +6,7 @@ from collections import Counter
 
 import pytest
 
+from plas.policy.engines import EnginePool
 from plas.protocol.engines import EngineStatus
 from tests.policy.policy_harness import LONG_PROGRAM_US, PlasFleet, build_full_fleet
 
@@ -241,3 +242,20 @@ def test_inferred_end_releases_a_context_only_if_successors_are_rare(has_success
         fleet.remove_program(call.program)
     assert fleet.get_engine_index(call) == has_successors
     assert fleet.list_releases() == ([] if has_successors else [(0, "p9")])
+
+
+def test_large_pool_applies_additions_together_and_then_uses_every_engine(monkeypatch):
+    fleet, sizes = PlasFleet(0), []
+    apply_changes = EnginePool.apply_changes
+    monkeypatch.setattr(
+        EnginePool,
+        "apply_changes",
+        lambda pool: (sizes.append(len(pool.loads)), apply_changes(pool)),
+    )
+    engines = [fleet.add_engine(index) for index in range(401)]
+    assert sum(sizes) < 40 * len(engines)
+    fleet.policy.remove_engine(engines.pop(), fleet.now)
+    engines.append(fleet.add_engine(500))
+    fleet.run_pass(fleet.now)
+    calls = [fleet.submit_call(f"p{index}", 500) for index in range(3 * len(engines))]
+    assert set(map(fleet.get_engine_index, calls)) == {*range(400), 500}

@@ -5,6 +5,7 @@ import random
 import pytest
 
 from plas.deploy.policies import check_policy_settings
+from plas.policy.admission import Admission
 from plas.policy.promotion import PromotionCosts
 from plas.policy.slots import ActiveSlots, count_slots
 from plas.protocol.cost_model import ENGINE_PRESETS, CostModel
@@ -211,3 +212,17 @@ def test_bound_covers_prompts_that_fit_only_one_engine():
         fleet.submit_call(f"p{index}", prompt_tokens, service_us=LONG_PROGRAM_US)
     prefills_s = program_count * spec.cost_model.compute_prefill_us(0, prompt_tokens) / 1e6
     assert fleet.policy.get_worst_case_bound_s(prompt_tokens) >= prefills_s
+
+
+def test_held_calls_of_a_flooding_program_are_checked_together(monkeypatch):
+    fleet, checked_tenants = build_blocked_fleet(), []
+    monkeypatch.setattr(
+        Admission, "delays_others", lambda _, tenant: not checked_tenants.append(tenant)
+    )
+    calls = [fleet.submit_call("wide", 30_000, service_us=LONG_PROGRAM_US) for _ in range(64)]
+    bound_at = run_until(fleet, THRESHOLD_S + 20)
+    assert 0 < len(bound_at) < 5
+    assert len(checked_tenants) < 20
+    monkeypatch.undo()
+    bound_at |= run_until(fleet, 2 * THRESHOLD_S)
+    assert all(call in bound_at for call in calls)

@@ -20,6 +20,7 @@ from plas.policy.slack import TOLERATED_SLOWDOWN
 from plas.policy.store_model import StoreModel
 from plas.policy.views import OpenCall
 from plas.protocol.priority import BACKGROUND, FOREGROUND, Priority, PriorityClass
+from plas.protocol.settings import PolicySettings
 
 HORIZON_STEPS = 50
 """A placement compares the delays within this many steps. A call with this much tolerance for
@@ -50,6 +51,9 @@ MAX_DUE_COUNT = 2
 """They also do while this many due calls per engine wait."""
 MAX_WAIT_SHARE = 0.9
 """A call ranks first once it has waited for this share of the promotion threshold."""
+SERVICE_DRAIN_S = 150.0
+"""A promotion costs little here, so the queue load is also the share of the engines' time that
+would run all queued calls to their ends in this time."""
 
 
 class _Urgency(msgspec.Struct, gc=False):
@@ -76,14 +80,14 @@ class DeadlinePlacement(Placement):
         parameters: PlasParameters,
         pool: EnginePool,
         prefixes: PrefixIndex,
-        threshold_s: float,
+        settings: PolicySettings,
     ) -> None:
-        super().__init__(parameters, pool, prefixes, threshold_s)
+        super().__init__(parameters, pool, prefixes, settings)
         self._store = StoreModel()
         self._reserved: list[EngineLoad] = []
         self._reserve_needed_at = -math.inf
         self._step_s = 1.0
-        self._max_wait_s = MAX_WAIT_SHARE * threshold_s
+        self._max_wait_s = MAX_WAIT_SHARE * settings.promotion_threshold_s
 
     def update_engines(self, now: float) -> None:
         loads = self._pool.loads
@@ -117,7 +121,7 @@ class DeadlinePlacement(Placement):
         service_us = get_program_state(call.member).predict_open_service_us()
         service_s = (service_us + call.program.attained_service_us) / 1e6
         if (load := self._pool.least_loaded) is not None:
-            stored_tokens = self.count_stored_tokens(call, now)
+            stored_tokens = self._count_stored_tokens(call, now)
             service_s += load.predict_prefill_s(stored_tokens, call.prompt_tokens)
         return DUE_KEY + service_s / priority.weight, first_at
 
@@ -235,9 +239,16 @@ class DeadlinePlacement(Placement):
             elif not call.parent_tokens:
                 self._prefixes.add_prompt(call.prompt, load, now, now)
 
-    def count_stored_tokens(self, call: OpenCall, now: float) -> int:
+    def estimate_backlog_us(self, call: OpenCall, now: float) -> int:
+        state = get_program_state(call.member)
+        service_us = state.tenant.call_us / state.call_count  # A fan-out delays only itself.
+        service_us = service_us * self._settings.get_drain_time_s() / SERVICE_DRAIN_S
+        return max(super().estimate_backlog_us(call, now), int(service_us))
+
+    def _count_stored_tokens(self, call: OpenCall, now: float) -> int:
         stored = self.find_copies(call, None, now)[1]
-        return stored.token_count if stored and self._store.keeps_contexts(self._threshold_s) else 0
+        is_kept = self._store.keeps_contexts(self._settings.promotion_threshold_s)
+        return stored.token_count if stored and is_kept else 0
 
     def _measure_urgency(self, call: OpenCall, priority: Priority, now: float) -> _Urgency:
         slack_s = _get_slack_s(priority)

@@ -8,10 +8,12 @@ import msgspec
 from plas.policy.batching import is_long_stream
 from plas.policy.slack import EngineSlack
 from plas.policy.views import EngineHandle, OpenCall
-from plas.protocol.cost_model import PS_PER_S
+from plas.protocol.cost_model import ENGINE_PRESETS, PS_PER_S
 from plas.protocol.engines import EngineSpec
 from plas.protocol.priority import BACKGROUND, FOREGROUND, SPARE_CLASSES, PriorityClass
 
+ASSUMED_SPEC = EngineSpec(0, "", ENGINE_PRESETS["small-cache"])
+"""A shard without engines estimates costs and limits as if it had this one."""
 CANDIDATE_COUNT = 16
 """A placement compares this many engines, so its cost does not grow with the shard."""
 

@@ -7,12 +7,14 @@ import msgspec
 
 from plas.policy.batching import RESERVED_CACHE_SHARE, SHORT_PREFILL_TOKENS, SLACK_HORIZON_STEPS
 from plas.policy.contexts import Branch, get_program_state
-from plas.policy.engines import EngineLoad, EnginePool
+from plas.policy.engines import ASSUMED_SPEC, EngineLoad, EnginePool
 from plas.policy.migration import is_worth_moving
 from plas.policy.parameters import PlasParameters
 from plas.policy.prefix_index import Copies, Copy, PrefixIndex
+from plas.policy.promotion import estimate_promotion_us
 from plas.policy.views import OpenCall
 from plas.protocol.priority import FOREGROUND, Priority, PriorityClass
+from plas.protocol.settings import PolicySettings
 from plas.protocol.tiers import NO_STORED_CONTEXT, StoredContext
 
 PAUSE_RANGE = 0.08
@@ -76,9 +78,9 @@ class Placement:
         parameters: PlasParameters,
         pool: EnginePool,
         prefixes: PrefixIndex,
-        threshold_s: float,
+        settings: PolicySettings,
     ) -> None:
-        self._threshold_s = threshold_s
+        self._settings = settings
         self._parameters = parameters
         self._pool = pool
         self._prefixes = prefixes
@@ -189,7 +191,15 @@ class Placement:
     ) -> None:
         """With `has_store`, the attempt of `call` has ended. It has extended the `parent`."""
 
-    def count_stored_tokens(self, call: OpenCall, now: float) -> int:
+    def estimate_backlog_us(self, call: OpenCall, now: float) -> int:
+        """Return the engine time that the queued `call` needs once per drain time."""
+        spec = load.spec if (load := self._pool.least_loaded) else ASSUMED_SPEC
+        # The siblings of a fan-out share one recompute of their parent's context.
+        shared_tokens = call.parent_tokens if call.member.scheduled_count > 1 else 0
+        shared_tokens = max(shared_tokens, self._count_stored_tokens(call, now))
+        return int(estimate_promotion_us(spec, call.prompt_tokens, shared_tokens))
+
+    def _count_stored_tokens(self, call: OpenCall, now: float) -> int:
         """Return the prompt tokens that the promotion of `call` would not recompute."""
         return 0
 

@@ -14,7 +14,7 @@ from plas.policy.batch_admission import BatchAdmission
 from plas.policy.call_queue import CallQueue
 from plas.policy.contexts import ContextTracker, ProgramState, get_binding, get_program_state
 from plas.policy.deadlines import DeadlinePlacement
-from plas.policy.engines import CANDIDATE_COUNT, EngineLoad, EnginePool, Restriction
+from plas.policy.engines import ASSUMED_SPEC, CANDIDATE_COUNT, EngineLoad, EnginePool, Restriction
 from plas.policy.interface import Dispatcher, Rejection
 from plas.policy.load_monitor import LoadMonitor
 from plas.policy.migration import plan_returns
@@ -30,17 +30,14 @@ from plas.policy.promotion import (
     PromotionQueue,
     compute_overdue_wait_s,
     estimate_overflow_us,
-    estimate_promotion_us,
 )
 from plas.policy.slots import SLOT_TOKENS, ActiveSlots, count_slots
 from plas.policy.spare_placement import SparePlacement
 from plas.policy.store_model import find_tiers
 from plas.policy.tiers import TieredPlacement
 from plas.policy.views import EngineHandle, OpenCall, PoolMember, Program
-from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.engines import (
     WHOLE_ENGINE,
-    EngineSpec,
     EngineStatus,
     Finished,
     ReleaseContext,
@@ -59,14 +56,9 @@ from plas.protocol.priority import (
 from plas.protocol.settings import Limits, PolicySettings, TenantSettings
 
 SCHEDULE_INTERVAL_S = 0.4
-SERVICE_DRAIN_S = 150.0
-"""Over a tier, a promotion costs little, and the queue load is also the share of the engines' time
-that would run all queued calls to their ends in this time."""
 MAX_ADDITION_COST = 32
 """A change of the engines visits all of them, so a larger pool applies several additions at once,
 at the latest in the next `schedule`."""
-ASSUMED_SPEC = EngineSpec(0, "", ENGINE_PRESETS["small-cache"])
-"""A shard without engines estimates costs and limits as if it had this one."""
 
 
 class PlasPolicy:
@@ -245,7 +237,7 @@ class PlasPolicy:
             is_cached = cached and priority_class is EXCESS and is_young
             key = self._spare_placement.compute_queue_key(call, priority_class, now)
             key = -math.inf if is_cached else key
-        cost_us = self._estimate_backlog_us(call, now)
+        cost_us = self._placement.estimate_backlog_us(call, now)
         self._queue.add_call(call, priority_class, cost_us, key, is_young, expires_at)
         if priority_class is BATCH and cached is not None:
             self._queue.update_restriction(
@@ -351,9 +343,7 @@ class PlasPolicy:
         parameters = msgspec.convert(values, PlasParameters, strict=False)
         self._parameters = parameters
         self._contexts.idle_grace_s = parameters.idle_grace_s
-        self._placement = placement_type(
-            parameters, self._pool, self._prefixes, settings.promotion_threshold_s
-        )
+        self._placement = placement_type(parameters, self._pool, self._prefixes, settings)
         self._monitor.set_parameters(parameters, placement_type.has_store)
         self._spare_placement.set_parameters(parameters, placement_type.has_store)
 
@@ -485,18 +475,6 @@ class PlasPolicy:
                     load.spec.engine, member.tenant, member.program_id, kept_prompt, frees_host
                 )
                 self._dispatcher.send_command(load.handle, command)
-
-    def _estimate_backlog_us(self, call: OpenCall, now: float) -> int:
-        spec = load.spec if (load := self._pool.least_loaded) else ASSUMED_SPEC
-        # The siblings of a fan-out share one recompute of their parent's context.
-        shared_tokens = call.parent_tokens if call.member.scheduled_count > 1 else 0
-        shared_tokens = max(shared_tokens, self._placement.count_stored_tokens(call, now))
-        cost_us = estimate_promotion_us(spec, call.prompt_tokens, shared_tokens)
-        if self._placement.has_store:
-            state = get_program_state(call.member)
-            service_us = state.tenant.call_us / state.call_count  # A fan-out delays itself.
-            cost_us = max(cost_us, service_us * self._settings.get_drain_time_s() / SERVICE_DRAIN_S)
-        return int(cost_us)
 
     def _serve_promotions(self, now: float) -> None:
         """Give each engine promoted calls as fast as it serves them in the worst case."""
