@@ -15,6 +15,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [takeover-clocks](takeover-clocks.md): how a call's wait survives a takeover.
 - [tiered-cache](tiered-cache.md): placement with contexts in host memory.
 - [deadline-placement](deadline-placement.md): placement over a shared KV store, on stock servers.
+- [late-calls](late-calls.md): the order of late calls, pacing from the shard, local tiers, and admission over a tier.
 - [session-time](session-time.md): where the time of engines and of short programs goes, and the limit.
 - [scheduling](scheduling.md): the first default policy (replaced).
 - [progress-bound](progress-bound.md): the bound when admitted programs grow (replaced).

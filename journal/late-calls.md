@@ -1,0 +1,74 @@
+# Late calls, and pacing from the shard
+
+## Problem
+
+[Placement by deadline](deadline-placement.md) carried Claude Code at 0.50, and failed abruptly beyond that and on other traffic
+(`experiments/hard_traffic.py`). [The time table](session-time.md) and the slowest programs showed two causes.
+
+1. **Under a deep backlog every call became urgent.** The earliest deadline then belongs to the program that has been late for longest, which is a long one.
+   Short programs waited 7 to 10 times their own duration. A controller shrank the service scale, but only after they were late, and for an hour.
+2. **Caches were kept 20% empty, because nothing else protected a running call.** A call's weight was fixed when it was bound, so the shard did not know
+   that it had since earned ten seconds of slack, or lost them to other calls' prefills.
+
+## Method
+
+A product run of twelve periods takes 13 minutes. I wrote a step-level model of stock servers and of this placement in C++, which takes 5 s (*C*; not kept).
+It knows the caches exactly, and has no tenants. With the old rules, C and the product (*P*) gave 2.41 and 2.37 on Claude Code at 0.50, 3.47 and 3.43 on 4 engines, 3.21 and 3.32 on Mooncake,
+9.5 and 8.6 on long histories, and 7.1 and 6.3 on long outputs. It was wrong by most at the edge of capacity: 3.36 against 2.73 at 0.55.
+
+Figures are short programs' p99 slowdown on tuning seeds 1 to 3, and in brackets the percentage of them above 3. The code changed between rows, so compare within a row.
+The synthetic traffic was used for these choices, so it is no longer held out.
+
+## What each rule gains
+
+| Change, by itself (C unless stated) | Effect | Kept |
+|---|---|---|
+| Due calls rank by attained service, at a fixed scale | Claude Code at 0.53: 3.83 to 3.47. Histories: 12.2 to 6.5. Subagents: 11.2 to 3.9 | Yes |
+| A late call's tolerance grows with its program's age | `swing` at 0.62: 3.49 to 2.91. Without it, subagents go from 3.21 to 4.02 | Yes |
+| Fill caches to 90% instead of 80%; to 95% | Claude Code: 3.76 to 3.08 at 0.53; 3.23 to 2.78 at 0.55 | 94% |
+| Weights follow the predicted slack | Mooncake: 3.74 to 3.30. Outputs: 2.54 to 2.43. Claude Code: no change | Yes |
+| A call waits while it would make a bound call late | Claude Code: 3.08 to 2.74. `swing`: 2.98 to 2.44. But subagents 167, and Mooncake 65 | See the next row |
+| Only while it would make that call later than it is itself | With that limit, subagents 3.8, and Mooncake 3.2 | Yes |
+| Later calls pass such a call | Claude Code at 0.55: 21.9 to 3.39 | Yes |
+| A passed call is tried every 0.1 s, not at every event | No change. With 0.2 s, local tiers went from 3.7 to 5.5 | Yes |
+| A program's other open calls count as service | Subagents: 3.82 to 2.93 | Yes |
+| A call's own prefill counts in its rank | Claude Code on 8 engines: 2.90 to 2.61 | Yes |
+| The reserve ends while two due calls per engine wait | Histories on 8 engines: 10.1 to 4.1. Claude Code: 3.23 to 3.12 | Yes |
+| Predict steps, instead of knowing each call's tokens | Claude Code: 2.75 to 2.85 | Yes: unstreamed requests report nothing |
+| Long prefills avoid an engine on which a short turn has just ended | Local tiers at 0.30: 3.70 to 2.47. P at 0.25, with small other changes: 3.13 to 2.13 | Yes |
+
+These rules replace the avoidance of engines above the mean weight, the watermark that rose with the wait, and the controller of the scale.
+The policy's CPU time under a backlog rose from 0.44 to 0.58 ms per call, in a profiled simulation.
+
+## What failed
+
+- **Ordering late calls by lateness over a power of attained service.** It looked fairer than a strict order, and gave 26 on `swing` and 22 on subagents.
+  A level's oldest deadline hid its new programs.
+- **Protecting less served calls more** in the pacing test gained nothing once the queue had that order.
+- **One number per engine.** A budget of weighted delay was the best rule for Mooncake (2.92), and gave 4.3 to 5.4 on subagents. The least tolerance alone gave 3.75 there.
+- **Ending the reserve when one call is late.** Claude Code needs its reserve at the peak (3.11 to 3.43 against 2.80).
+- **One placement for built-in host tiers too,** for the second time. On `swing` at 0.55 (P, 8 engines) their own placement gives 1.94. This one gives 3.14, and 2.04 with
+  background calls, at a mean completion time of 202 instead of 183 s. That is beyond the allowed 3%, so their 106 lines stay.
+- **One placement without a tier.** With no host memory, C gave 45 on `swing` at 0.55. Deferral by deadline evicts every context, whereas pausing whole programs evicts few.
+
+## Servers with only their own tier
+
+The first try, the unchanged placement, gave 60 at load 0.25: a call whose engine was full took the next free one, and recomputed its history.
+A call now waits for its engine, and accepts a recompute after ten times its duration. The factors 1, 10 and 50 gave 4.2, 3.7 and 3.2 at 0.30, and 50 was the worst at 0.25 and 0.35.
+A recompute of under 50 steps is always allowed. Otherwise new conversations would gather on the servers that have their system prompt.
+
+## Admission
+
+A queued call cost admission only a promotion without a recompute, so nothing was rejected before the limit on active programs. It now costs its tenant's mean service per call.
+At capacity the queue holds 7 to 27 s of such work per engine, so the limit has to be above that. For fan-outs it holds 60 s, which is why a program counts about one call.
+
+I expected an early limit to raise goodput. It does not, because rejected programs retry until they are served. In C, Claude Code at 0.70 has a goodput of
+0.63 to 0.64 with limits from 30 s per engine to none, against 0.35 under the old order. The order keeps short programs fast. Admission bounds the queue, and tells the client.
+In P, a drain time of 100 s with an overload target of 2.7 gave 0.56, and 150 s with 2.6 gave 0.65.
+
+## Two quadratic costs
+
+| Operation | Before | After |
+|---|---|---|
+| 50 s of scheduling passes with 38,400 held calls of 600 flooding programs | 4.4 s | 0.13 s: a program is checked, not each call |
+| Adding 400 engines to a shard; 1,600 | 0.82 s; 15 s | 0.15 s; 0.58 s: additions are applied in groups of 1/32 of the pool |
