@@ -17,6 +17,7 @@ from tests.fault_simulation.fleet.recovery import RecoveryScenario
 from tests.fault_simulation.fleet.scenario import FleetScenario
 from tests.fault_simulation.fleet.servers import ServerFleetScenario
 from tests.fault_simulation.fleet.session_recovery import SessionRecoveryScenario
+from tests.fault_simulation.fleet.shared_store import SharedStoreScenario
 from tests.fault_simulation.fleet.sharing import SharingScenario, SharingServerScenario
 from tests.fault_simulation.resizing_cluster import ResizingCluster
 
@@ -57,6 +58,7 @@ def main():
         ("--outage-fleet", OutageScenario, "like --fleet, with outages of whole cells"),
         ("--sharing", SharingScenario, "like --fleet, with engines that serve several cells"),
         ("--server-sharing", SharingServerScenario, "like --sharing, with servers"),
+        ("--shared-store", SharedStoreScenario, "--server-sharing and --classes, with a KV store"),
     ):
         scenarios.add_argument(
             option, dest="scenario", action="store_const", const=scenario_type, help=description

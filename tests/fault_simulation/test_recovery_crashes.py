@@ -9,9 +9,11 @@ from plas.admin import claims
 from plas.admin.initialize import initialize_fleet
 from plas.admin.recovery_plan import Loss, RecoveryPlan
 from plas.store.sqlite.client import SqliteClient
+from plas.store.sqlite.database import SqliteDatabase
 from plas.store.sqlite.messages import Hold, Release
 from tests.fault_simulation import test_stale_stores
 from tests.fault_simulation.fleet.recovery import RecoveryScenario
+from tests.fault_simulation.fleet.session_recovery import SessionRecoveryScenario
 
 start_fleet = test_stale_stores.start_fleet
 
@@ -21,6 +23,18 @@ def test_crashed_recoveries_lose_only_what_was_accepted(first_seed):
     for seed in (first_seed, first_seed + 1):
         print(f"seed {seed}")
         assert RecoveryScenario(seed).run()["crashed_recovery"] > 0
+
+
+def test_crashed_recoveries_keep_the_programs_of_sessions_whole():
+    counts = SessionRecoveryScenario(35).run()
+    assert counts["crashed_recovery"] and counts["deletion"]
+
+
+def test_session_recovery_simulation_catches_missing_forwarding_records(monkeypatch):
+    monkeypatch.setattr(SqliteDatabase, "add_tombstones", lambda *_: None)
+    with pytest.raises(AssertionError, match="P1"):
+        for seed in range(10):
+            SessionRecoveryScenario(seed).run()
 
 
 def accept_every_loss(monkeypatch):

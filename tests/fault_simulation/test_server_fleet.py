@@ -5,6 +5,7 @@ import pytest
 from plas.engine.adapter.conversation import AssembledPrompt
 from plas.engine.adapter.enrolment import Enrolment
 from tests.fault_simulation.fleet.servers import ServerFleetScenario
+from tests.fault_simulation.fleet.shared_store import SharedStoreScenario
 
 
 def test_promises_hold_on_servers_under_seeded_faults():
@@ -13,6 +14,11 @@ def test_promises_hold_on_servers_under_seeded_faults():
         print(f"seed {seed}")
         supply_count += ServerFleetScenario(seed).run()["supplied_prompt"]
     assert supply_count > 0
+
+
+def test_promises_hold_with_a_shared_store_three_models_and_borrowed_engines():
+    counts = SharedStoreScenario(0).run()
+    assert all(counts[name] for name in ("placement_by_deadline", "batch_attempt", "order"))
 
 
 def omit_the_history(monkeypatch):

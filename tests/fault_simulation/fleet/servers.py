@@ -38,9 +38,12 @@ class ServerDeployment(Deployment):
         options = [f"--server-url={url}" for url in urls[:engine_count]]
         return [*spec.arguments, *options, "--server-concurrency=4"]
 
-    async def _run_server(self, port):
+    def _create_engine(self, port):
         spec = EngineSpec(0, str(port), 1_200_000, model=SIMULATED_MODEL)
-        engine = StandaloneEngine(spec, ModelClock(self.config.time_scale))
+        return StandaloneEngine(spec, ModelClock(self.config.time_scale))
+
+    async def _run_server(self, port):
+        engine = self._create_engine(port)
         build_dispatch = engine._build_dispatch
 
         def record_prompt(body):
