@@ -171,13 +171,11 @@ class DeadlinePlacement(Placement):
             if cost >= best_cost:
                 continue
             added_s = prefill_s + HORIZON_STEPS * load.predict_decode_s(call.prompt_tokens)
-            if not (
-                is_low_latency or self._is_tolerated(load, urgency, step_s, prefill_s, added_s)
-            ):
-                continue
             cost += HARM_RATIO * load.slack.sum_weights(HORIZON_STEPS * self._step_s) * added_s
             cost += HARM_RATIO * load.slack.compute_return_weight(now) * prefill_s
-            if cost < best_cost:
+            if cost < best_cost and (
+                is_low_latency or self._is_tolerated(load, urgency, step_s, prefill_s, added_s)
+            ):
                 best, best_cost = load, cost
         return best
 

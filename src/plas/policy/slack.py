@@ -5,7 +5,6 @@ token per step, so one count of steps shows the progress of each, whatever their
 """
 
 import math
-from typing import NamedTuple
 
 from plas.policy.views import OpenCall
 
@@ -14,15 +13,13 @@ TOLERATED_SLOWDOWN = 0.3
 RETURN_S = 20.0
 """The time constant with which the next call of a program that has just left becomes unlikely."""
 
+WEIGHT_LIFETIME_RATIO = 0.1
+"""A sum of weights is reused for this share of its horizon, or until a call starts or ends."""
 
-class _Progress(NamedTuple):
-    """A call's values at step 0, and their change per step."""
+_Progress = tuple[float, float, float, float]
+"""When a call's tolerance ends and its time alone, each at step 0 and then as a change per step.
 
-    due_at: float
-    """When its tolerance ends."""
-    earned_s: float
-    alone_s: float
-    alone_step_s: float
+CPython unpacks a `NamedTuple` several times as slowly."""
 
 
 class EngineSlack:
@@ -31,7 +28,8 @@ class EngineSlack:
         self._step_count = 0.0
         self._counted_until = -math.inf
         """The steps are counted up to this time, which is ahead while prefills are pending."""
-        self._return_weight = self._left_at = 0.0
+        self._return_weight = self._left_at = self._total_weight = self._horizon_s = 0.0
+        self._weight_expires_at = -math.inf
 
     def advance(self, step_s: float, now: float) -> None:
         """Count the steps since the last change of the load. The other methods rely on this."""
@@ -44,18 +42,21 @@ class EngineSlack:
     ) -> None:
         """The program's slack ends at `due_at`, unless the call gets tokens."""
         earned_s, step_count = (target + TOLERATED_SLOWDOWN) * alone_step_s, self._step_count
-        self._calls[call] = _Progress(
+        self._calls[call] = (
             due_at + TOLERATED_SLOWDOWN * alone_s - step_count * earned_s,
             earned_s,
             alone_s - step_count * alone_step_s,
             alone_step_s,
         )
+        self._weight_expires_at = -math.inf
 
     def add_prefill(self, prefill_s: float) -> None:
         self._counted_until += prefill_s
+        self._weight_expires_at = -math.inf
 
     def remove_call(self, call: OpenCall) -> None:
         self._calls.pop(call, None)
+        self._weight_expires_at = -math.inf
 
     def expect_return(self, weight: float, now: float) -> None:
         """A call has ended, whose successor would have `weight` and need this engine's cache."""
@@ -69,9 +70,13 @@ class EngineSlack:
     def sum_weights(self, horizon_s: float) -> float:
         """A call weighs 1 without tolerance, and a half with a tolerance of `horizon_s`."""
         step_count, time, total = self._step_count, self._counted_until, 0.0
+        if time < self._weight_expires_at and horizon_s == self._horizon_s:
+            return self._total_weight
         for due_at, earned_s, _, _ in self._calls.values():
             tolerance_s = due_at + step_count * earned_s - time
             total += horizon_s / (horizon_s + tolerance_s) if tolerance_s > 0 else 1.0
+        self._total_weight, self._horizon_s = total, horizon_s
+        self._weight_expires_at = time + WEIGHT_LIFETIME_RATIO * horizon_s
         return total
 
     def tolerates_steps(self, step_count: int, duration_s: float, max_lateness: float) -> bool:
