@@ -80,7 +80,7 @@ def test_replayed_bytes_do_not_grow_with_finished_programs(build_harness):
         sizes += harness.database._execute(query).fetchone()
     records = harness.database.acquire_shard(0, harness.shard.epoch, 1).records
     assert sum(map(len, records)) == sizes[-1]
-    assert max(sizes[100:]) < min(1.1 * max(sizes[100:200]), 12_000)
+    assert max(sizes[100:]) < min(1.1 * max(sizes[100:200]), 18_000)
     assert len(harness.acquire_shard(harness.shard.epoch + 1).programs.live) == 10
 
 

@@ -13,7 +13,9 @@ import msgspec
 from plas.scheduler.state.records import CompactionStart
 from plas.scheduler.state.usage import UsageKey
 
-# A compaction copies as many bytes as the commits' own entries hold, and this many in addition.
+# A compaction copies this share of the bytes of the commits' own entries, and the rate in addition.
+# A lower share lengthens a takeover's replay. journal/call-rate-limit.md has the measurements.
+ENTRY_SHARE = 0.5
 MIN_BYTES_PER_S = 256 << 10
 MAX_CREDIT_BYTES = 1 << 20
 IDLE_COMMIT_INTERVAL_S = 0.2
@@ -104,7 +106,7 @@ class Compaction:
         """Count a commit's own writes, which pay for its share of the compaction."""
         self._entry_bytes += entry_bytes
         self._log_bytes += entry_bytes + prompt_bytes
-        earned_bytes = entry_bytes + (now - self._committed_at) * MIN_BYTES_PER_S
+        earned_bytes = ENTRY_SHARE * entry_bytes + (now - self._committed_at) * MIN_BYTES_PER_S
         self._credit_bytes = min(self._credit_bytes + earned_bytes, entry_bytes + MAX_CREDIT_BYTES)
         self._committed_at = now
 
