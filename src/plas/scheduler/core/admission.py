@@ -91,7 +91,7 @@ class Admission:
 
     def find_idle_program(self, program: Program, request: Submit) -> str:
         """Return the ID of the evicted program that `request` continues by its alias, or ""."""
-        target = self._find_alias_target(program, request) if request.alias else None
+        target = self._find_alias_target(program, request)
         if target is None or request.ignores_idle_program or not target.expects_calls:
             return ""
         key = target.program_key
@@ -133,7 +133,8 @@ class Admission:
         program.call_count += 1
         pool.counters.calls_admitted += 1
         self._programs.mark_active(program, now)
-        self._join_pool(call, pool, now)
+        if len(program.members) > 1 or pool.model not in program.members:
+            self._join_pool(call, pool, now)
         if request.is_diverted:
             self._diversions.record_call()
         if request.is_session_alias:

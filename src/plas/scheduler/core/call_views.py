@@ -73,11 +73,13 @@ def get_engine_wait_s(report: Finished) -> float:
 
 
 def _build_timing(call: OpenCall, now: float) -> Timing:
-    times = call.sum_phase_times(now)
+    # The phase on an engine adds only to the total.
+    is_bound = call.phase is CallPhase.BOUND
+    times = call.phase_times if is_bound else call.sum_phase_times(now)
     return Timing(
         admitted_s=max(0.0, call.record.admitted_at - call.program.admitted_at),
         dependency_wait_s=times.dependency_wait_s,
         shard_queue_s=times.shard_queue_s,
-        elapsed_s=times.total_s,
+        elapsed_s=times.total_s + (call.measure_phase_s(now) if is_bound else 0.0),
         earlier_queue_s=times.earlier_queue_s,
     )

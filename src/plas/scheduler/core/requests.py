@@ -116,11 +116,11 @@ class RequestHandler:
             self._answer_from_tombstone(peer, request, program)
             return
         waiter = Waiter(peer, request.request_id, request.wait)
-        if _collides_with_explicit_program(program, request):
+        if request.is_session_alias and _collides_with_explicit_program(program, request):
             raise RequestError("program_finished", "another client has named this program")
         target = self._admission.select_program(program, request) if request.alias else program
         submitted, request = request, resolve_call_ids(self._pools, target, request)
-        if _has_namesake_call(target, request):
+        if request.is_inferred and _has_namesake_call(target, request):
             if target is program:
                 code: calls.ErrorCode = (
                     "call_not_found" if request.is_lookup else "program_finished"
@@ -151,7 +151,11 @@ class RequestHandler:
             # A resend must compute the call key of `target`, and reach its shard after a resize.
             reply = calls.Error(request.request_id, "other_program", "", 0.0, target.program_id)
             self._commits.add_reply(peer, reply)
-        elif target is program and (idle_id := self._admission.find_idle_program(program, request)):
+        elif (
+            request.alias
+            and target is program
+            and (idle_id := self._admission.find_idle_program(program, request))
+        ):
             reply = calls.Error(request.request_id, "idle_program", "", program_id=idle_id)
             self._commits.add_reply(peer, reply)
         else:
@@ -373,7 +377,7 @@ def _check_claimant(program: Program, call_id: str, claimant: str) -> None:
 
 def _collides_with_explicit_program(program: Program, request: calls.Submit) -> bool:
     """Return whether only the text of its session ID relates `request` to `program`."""
-    is_named_by_session = request.is_session_alias and not (request.is_lookup or request.parent)
+    is_named_by_session = not (request.is_lookup or request.parent)
     return is_named_by_session and program.call_count > 0 and not program.session_alias
 
 
@@ -389,7 +393,7 @@ def _has_namesake_call(program: Program, request: calls.Submit) -> bool:
 
     Within a session, a call ID is unique whatever its `prompt_cache_key`.
     """
-    if not request.is_inferred or request.is_session_alias:
+    if request.is_session_alias:
         return False
     call = submission.find_call(program, request.call_id)
     digest = call and (call.record if isinstance(call, OpenCall) else call).digest

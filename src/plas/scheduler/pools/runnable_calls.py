@@ -72,8 +72,9 @@ class RunnableCalls:
 
     def enqueue_call(self, call: OpenCall, now: float) -> None:
         member = call.member
-        if self._is_awaiting_prompt_or_export(call, now) or self._is_awaiting_engine(
-            call, self._engines.is_context_absent, now
+        has_needs = call.record.variant or call.min_context_tokens
+        if self._is_awaiting_prompt_or_export(call, now) or (
+            has_needs and self._is_awaiting_engine(call, self._engines.is_context_absent, now)
         ):
             call.phase, call.prompt = CallPhase.SUSPENDED, b""
             self.isolated_calls.pop(call, None)
