@@ -63,6 +63,10 @@ The published bound is loose: in `tests/balancing/test_shared_bound.py`, the lon
 None of these rejected a program. I expected loans between single engines to help, since larger pools do. They do not: each loan recomputes
 the contexts that move, twice, and the lender's own peak follows within a minute. A ratio of four keeps them for engines that are nearly idle.
 
+**Slots are different.** After a zone's loss, three shards had one, one and two servers. The first two were full, and the third was half empty, which is
+a ratio of only two. A call without a slot gets no token, so a shard that lacks slots now borrows at a ratio of 1.5. In one run each of `zone-loss` in
+`experiments/failures`, the longest wait for a first token from 28 to 56 s after the loss fell from 32 s to 1.9 s, and the servers ran up to 129 calls instead of 116.
+
 ## What failed
 
 - **The first second.** With periodic reports alone, `/v1/cluster` showed all engines before the other shards knew of them, and a long prompt

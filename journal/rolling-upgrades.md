@@ -61,3 +61,6 @@ msgspec's `omit_defaults` does not shorten an array, so an old node cannot be ma
 
 `experiments/released_data.py` lets a release write 72 results and 6 open calls, back them up and be killed. For each of 0.1.0 to 0.4.0, on SQLite and
 on three members, this code returned all 72 results and completed the open calls, from both the data directory and the backup. That includes the PostgreSQL backup of 0.1.0.
+
+**With faults.** `tests/upgrades/test_faults.py` kills or pauses a further node during each restart, and while only one of two stores is migrated.
+`test_forwarding_recovery.py` restores a PostgreSQL dump from before the finalization, and crashes its recovery. Neither found a defect.

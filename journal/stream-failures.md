@@ -30,7 +30,8 @@ and an error that waited for a free slot. The gateway's resend now says that the
 **With the gateway.** A partition of 20 s still broke 8 streams. The servers' logs showed a second run of each, 4 s after the owner had lost the
 host, or as soon as the gateway could supply the prompt again. Their gateway was in the zone too, so the owner had no request that knew of their output.
 An attempt's record now says that it serves a stream, and such an attempt also waits while no request watches its call. Nobody is delayed by
-that: any request without output, or a dependent call, ends the wait.
+that: any request without output, or a dependent call, ends the wait. Three such partitions then broke no stream, and wasted 2, 2 and 0 runs instead of 17.
+Neither did 90 random partitions of 5 to 20 s on virtual time.
 
 ## The proxy
 
@@ -65,7 +66,7 @@ HAProxy closed a gateway that had been back for 10 s. With attempts of 2 s, the 
 **A zone,** one run each, before and after the resend stated its output. Wasted runs beyond the broken streams fell from 9 to 3 if killed and from 16 to 5 if silent,
 and stayed at 17 and 18 in a partition, whose hosts keep running. The longest stalls were 10.0, 30.6 and 31.4 s before, and 10.5, 32.4 and 33.1 s after.
 Two cells gave 20.9, 33.7 and 31.2 s before. In a partition of 20 s, 8 streams still broke, for the reason above. With three shards on four servers,
-calls waited up to 32 s beside 35 free slots, probably because a shard borrows only nearly idle engines.
+calls waited up to 32 s beside 35 free slots, because a shard [borrowed only nearly idle engines](fleet-servers.md#when-to-lend).
 
 **The store's outage is bound by capacity.** 60 s at 168 busy slots leave 10,080 slot-seconds, and 228 of 240 slots are unreserved, so the drain takes 168 s.
 On a quieter machine the servers ran 230 calls throughout, first calls waited at most 1.7 s from 10 s after the return, and the longest wait was 83 s.
