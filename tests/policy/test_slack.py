@@ -5,7 +5,7 @@ import pytest
 from plas.policy.slack import EngineSlack
 
 
-def test_sum_of_weights_is_reused_only_briefly_and_for_the_same_calls():
+def test_sum_of_weights_is_reused_only_briefly_and_follows_starts_and_ends():
     slack, horizon_s = EngineSlack(), 1.0
 
     def sum_weights(now):
@@ -16,8 +16,8 @@ def test_sum_of_weights_is_reused_only_briefly_and_for_the_same_calls():
     slack.add_call("first", 3.0, 1.0, 0.0, 0.0)
     assert sum_weights(0.0) == sum_weights(0.05) == 0.5
     assert sum_weights(0.2) == pytest.approx(1 / 1.8)
-    slack.add_prefill(0.05)
-    assert sum_weights(0.2) == pytest.approx(1 / 1.75)
-    assert slack.sum_weights(2 * horizon_s) == pytest.approx(2 / 2.75)
+    slack.add_prefill(0.15)
+    assert sum_weights(0.2) == pytest.approx(1 / 1.65)
+    assert slack.sum_weights(2 * horizon_s) == pytest.approx(2 / 2.65)
     slack.remove_call("first")
     assert slack.sum_weights(2 * horizon_s) == 0

@@ -5,6 +5,7 @@ token per step, so one count of steps shows the progress of each, whatever their
 """
 
 import math
+from collections.abc import Iterable
 
 from plas.policy.views import OpenCall
 
@@ -14,7 +15,7 @@ RETURN_S = 20.0
 """The time constant with which the next call of a program that has just left becomes unlikely."""
 
 WEIGHT_LIFETIME_RATIO = 0.1
-"""A sum of weights is reused for this share of its horizon, or until a call starts or ends."""
+"""A sum of weights is reused for this share of its horizon. Starts and ends adjust it."""
 
 _Progress = tuple[float, float, float, float]
 """When a call's tolerance ends and its time alone, each at step 0 and then as a change per step.
@@ -42,21 +43,22 @@ class EngineSlack:
     ) -> None:
         """The program's slack ends at `due_at`, unless the call gets tokens."""
         earned_s, step_count = (target + TOLERATED_SLOWDOWN) * alone_step_s, self._step_count
-        self._calls[call] = (
+        self.remove_call(call)
+        self._calls[call] = progress = (
             due_at + TOLERATED_SLOWDOWN * alone_s - step_count * earned_s,
             earned_s,
             alone_s - step_count * alone_step_s,
             alone_step_s,
         )
-        self._weight_expires_at = -math.inf
+        self._total_weight += self._compute_weights([progress])
 
     def add_prefill(self, prefill_s: float) -> None:
         self._counted_until += prefill_s
-        self._weight_expires_at = -math.inf
 
     def remove_call(self, call: OpenCall) -> None:
-        self._calls.pop(call, None)
-        self._weight_expires_at = -math.inf
+        if (progress := self._calls.pop(call, None)) is not None:
+            total_weight = self._total_weight - self._compute_weights([progress])
+            self._total_weight = max(total_weight, 0.0) if self._calls else 0.0
 
     def expect_return(self, weight: float, now: float) -> None:
         """A call has ended, whose successor would have `weight` and need this engine's cache."""
@@ -69,15 +71,12 @@ class EngineSlack:
 
     def sum_weights(self, horizon_s: float) -> float:
         """A call weighs 1 without tolerance, and a half with a tolerance of `horizon_s`."""
-        step_count, time, total = self._step_count, self._counted_until, 0.0
-        if time < self._weight_expires_at and horizon_s == self._horizon_s:
-            return self._total_weight
-        for due_at, earned_s, _, _ in self._calls.values():
-            tolerance_s = due_at + step_count * earned_s - time
-            total += horizon_s / (horizon_s + tolerance_s) if tolerance_s > 0 else 1.0
-        self._total_weight, self._horizon_s = total, horizon_s
-        self._weight_expires_at = time + WEIGHT_LIFETIME_RATIO * horizon_s
-        return total
+        has_same_horizon = math.isclose(horizon_s, self._horizon_s, rel_tol=WEIGHT_LIFETIME_RATIO)
+        if self._counted_until >= self._weight_expires_at or not has_same_horizon:
+            self._horizon_s = horizon_s
+            self._total_weight = self._compute_weights(self._calls.values())
+            self._weight_expires_at = self._counted_until + WEIGHT_LIFETIME_RATIO * horizon_s
+        return self._total_weight
 
     def tolerates_steps(self, step_count: int, duration_s: float, max_lateness: float) -> bool:
         """Return whether `step_count` steps in `duration_s` leave all calls within `max_lateness`.
@@ -89,3 +88,11 @@ class EngineSlack:
             time - due_at - steps * earned_s <= max_lateness * (alone_s + steps * alone_step_s)
             for due_at, earned_s, alone_s, alone_step_s in reversed(self._calls.values())
         )
+
+    def _compute_weights(self, calls: Iterable[_Progress]) -> float:
+        step_count, time, horizon_s = self._step_count, self._counted_until, self._horizon_s
+        total = 0.0
+        for due_at, earned_s, _, _ in calls:
+            tolerance_s = due_at + step_count * earned_s - time
+            total += horizon_s / (horizon_s + tolerance_s) if tolerance_s > 0 else 1.0
+        return total

@@ -68,7 +68,7 @@ class EngineHost:
         self.prompts = PromptCache(config.limits.prompt_cache_bytes)
         self.clock = ModelClock(config.time_scale)
         self._alarm = Alarm(self.clock, self._advance_groups, FLUSH_INTERVAL_S)
-        self._polls = PollTimer(lambda: self._advance_groups(self.clock.get_time()))
+        self._polls = PollTimer(self._send_reports)
         self._links = CellLinks(config, cell, self._handle_message, self._handle_owner_change)
         self._attachments = Attachments(name, cell, self._create_group)
         self._groups: dict[ShardAddress, EngineGroup] = {}
@@ -322,6 +322,12 @@ class EngineHost:
     def _schedule_flush(self) -> None:
         if not self._polls.is_imminent():  # That frame takes the reports.
             self._alarm.bring_forward(self.clock.get_time())
+
+    def _send_reports(self) -> None:
+        """Write the frames at once, or they would wait for the reads that follow."""
+        self._advance_groups(self.clock.get_time())
+        for connection in filter(None, map(self._links.get_connection, self._groups)):
+            connection.flush()
 
     def _advance_groups(self, now: float) -> None:
         groups = self._groups.values()
