@@ -96,6 +96,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [volatile-prompts](volatile-prompts.md): prompts that are not stored.
 - [wakeup-pacing](wakeup-pacing.md): pacing the event loop's wakeups.
 - [call-path-cost](call-path-cost.md): the CPU cost of the fixes in 0.4.0.
+- [call-rate-limit](call-rate-limit.md): where the time and the bytes go at 20,000 calls per second, and what limits them.
 - [shard-cost](shard-cost.md): a scheduler's work per call, and its behaviour past saturation.
 - [scale-out](scale-out.md): runs on many machines.
 - [time-budget](time-budget.md): where the time goes with 4,000 stock servers.

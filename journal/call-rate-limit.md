@@ -7,7 +7,42 @@ The targets were an added p99 of 200 ms and 25 KB of writes per call, with all r
 python journal/experiments/time_table.py DIR --rate 20000 --programs 40000 --engines 400 --schedulers 8 --gateways 6 --engine-hosts 5 --workers 5 --warmup-s 15 --duration-s 75
 ```
 
-@TABLE@
+## Where the time goes
+
+@DISK@
+
+With the store on tmpfs, the load is carried and the schedulers are the limit. This is the best of three runs of 25 s at 8acc2ecd, with a p99 of 219 ms.
+
+| Role | Processes | Computing, µs per call | Kernel | Waiting for a core | Busy share of each process | Otherwise waits for |
+|---|---|---|---|---|---|---|
+| Scheduler | 8 | 360 | 23 | 11 | 96% | Its commit interval |
+| Gateway | 6 | 251 | 16 | 3 | 89% | Input |
+| Client | 5 | 209 | 12 | 6 | 88% | Its schedule |
+| Engine host | 5 | 187 | 11 | 3 | 79% | Input and timers |
+| PostgreSQL's backends | | 70 | 20 | 42 | | A standby: 0.7 backends on average |
+| Replication and replay | 6 | 33 | 38 | 35 | | WAL |
+| Page writers, election and launcher | | 19 | 13 | 9 | | Timers |
+
+That is 25 of 32 virtual cores. The [calculated floor](throughput.md) for gateway, scheduler and store is 320 µs, against 845.
+
+| Added latency, ms | Client to scheduler | Admission and its commit | Engine host | Result and its commit | Scheduler to client |
+|---|---|---|---|---|---|
+| tmpfs, typical call | 9 | 36 | 9 | 35 | 6 |
+| tmpfs, slowest 1% | 24 | 115 | 23 | 86 | 7 |
+| tmpfs, slowest 1% of the worst run | 50 | 997 | 33 | 159 | 9 |
+@PHASES@
+
+A commit took 16 ms, of which a backend worked or waited for about 6; the rest is mostly the scheduler's next cycle. On tmpfs, the slowest calls wait in a scheduler's backlog. With 4% of slack, a stall of 0.4 to
+0.8 s takes many seconds to clear. Two of the three runs had such a stall, and 0.4.0 had none above 0.14 s. **Its cause is unknown.**
+
+Later runs without probes, alternating, on tmpfs:
+
+| Version | Calls/s | p50, ms | p99, ms | Cluster, µs per call | Scheduler | Steal time, cores |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 20,000 each | 716, 60, 65 | 1,551, 156, 253 | 972, 1,059, 1,073 | 335, 372, 379 | 1.9, 0, 0 |
+| 0.5.0 | 20,000 each | 79, 73, 67 | 591, 823, 133 | 1,039, 1,050, 1,037 | 368, 371, 370 | 0.1, 0, 0 |
+
+The schedulers' equal cost hides a difference: with probes, 0.4.0 made 1,100 to 1,480 commits a second and 0.5.0 made 400 to 490, so 0.4.0 has more slack.
 
 ## Changes
 
@@ -17,8 +52,9 @@ python journal/experiments/time_table.py DIR --rate 20000 --programs 40000 --eng
 | **Python's own allocator,** with `MADV_COLLAPSE` for huge pages | `PYTHONMALLOC=malloc`, which huge pages had needed, put 18% of a scheduler's and 25% of a gateway's samples into glibc's allocator | At 2,200 calls/s, three runs: the gateway fell from 294 to 306 µs to 273 to 286, and its memory by a third. The scheduler and the host were unchanged. Without the collapse, the gateway took 281 to 287 µs; it matters for [streams](stream-cost.md) |
 | **Direct stores to struct fields** | msgspec's `__setattr__` kept 147 stores per call on CPython's generic path | 599,000 to 565,000 instructions per call in `shard_cost.py` |
 | **A commit interval that grows with the scheduler's utilization** | A call cost the scheduler 390 µs at 2,200 calls/s, and 270 in full batches | With 16 ms times the squared utilization, SQLite and 2,000 calls/s: 1,000 and 1,018 µs per call fell to 883 and 886, and the p50 rose from 19 to 28 ms. The factor is now 12 ms |
+| **Snapshots at half the rate of the entries** | They were 60% of a commit record | In the replayed shard, records shrank by 21%. A takeover of its 5,000 programs took 0.32 s of CPU instead of 0.28, and reads up to half as much again |
 | The benchmark loads every gateway | Five workers used five of the six, each at a full core | Not measured apart |
-| No order of live programs, no second parse of the SDK's messages, fewer temporary objects | 2 to 4% of a profile each | @IR@ |
+| No order of live programs, no second parse of the SDK's messages, fewer temporary objects and calls | 2 to 4% of a profile each | @IR@ |
 
 ## Tried or estimated, and not kept
 
@@ -33,7 +69,8 @@ The first version of the huge page thread called `time.sleep`, which the fleet s
 
 ## Bytes
 
-Each byte is written six times. Per call and write, 25 KB allows 4,170 bytes; the mean of the WAL and the tables is 5,300, and partial pages add 150.
+Each byte is written six times, so 25 KB allows 4,170 bytes per call and write. Before the snapshots were halved, the mean of the WAL and the tables was
+5,300, and partial pages added 150. Vacuums wrote under 30 bytes per call.
 
 | Source | Bytes | Could save | How, and at what cost |
 |---|---|---|---|

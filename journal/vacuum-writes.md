@@ -1,7 +1,7 @@
 # Bytes and stalls at 20,000 calls a second on one machine
 
 Release 0.4.0 wrote 41 KB per call, at an added p99 of 1,350 to 2,070 ms against 540 to 800 for 0.3.0. The targets were 25 KB and 200 ms.
-**Both are missed.**
+**Both are missed.** [call-rate-limit](call-rate-limit.md) continues from here.
 
 ## Roofline
 

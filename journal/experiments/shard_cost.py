@@ -1,4 +1,4 @@
-"""Count a shard's work per native call. See journal/shard-cost.md. It also runs with 0.4.0.
+"""Count a shard's work per native call. See journal/shard-cost.md.
 
 python journal/experiments/shard_cost.py record FILE    # Logs the inputs of a shard under load.
 python journal/experiments/shard_cost.py count FILE     # Function calls, and a hash of the output.
@@ -32,13 +32,9 @@ from plas.protocol.multiplex import ConnectionId
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits, PolicySettings
 from plas.protocol.wire import ToScheduler
+from plas.runtime.tuning import tune_interpreter
 from plas.scheduler.shard import Shard
 from plas.store.interface import Acquisition, ReadResult
-
-try:
-    from plas.runtime.tuning import tune_interpreter
-except ImportError:
-    from plas.runtime.garbage_collection import configure_garbage_collector as tune_interpreter
 
 # One shard of `plas bench --rate 20000 --programs 40000 --engines 400 --schedulers 8`.
 PROGRAM_COUNT, ENGINE_COUNT, TIME_SCALE = 5000, 50, 40
