@@ -9,7 +9,10 @@ python journal/experiments/time_table.py DIR --rate 20000 --programs 40000 --eng
 
 ## Where the time goes
 
-@DISK@
+**On the disk both targets are missed, and this disk cannot meet them.** `dd oflag=direct` wrote 2.4 to 2.7 GB/s for the first 7 GB, and 340 to 600 MB/s for the next 15,
+with a median of 405. That carries 12,500 calls/s of 32.5 KB, 16,000 of 25 KB, and 19,500 of bare prompts and outputs. The first 7 GB are why short runs mislead.
+Three runs of 22 s, with only the first two changes below, carried 14,100, 18,600 and 13,500 calls/s at a p99 of 2.8 to 4.3 s. They wrote 425 to 595 MB/s, and left 6 to 9 cores idle.
+In the two slower ones, 14 to 19 backends waited for the WAL's write, 13 for a standby, and fewer than 2 computed. Commits took up to 1.8 s.
 
 With the store on tmpfs, the load is carried and the schedulers are the limit. This is the best of three runs of 25 s at 8acc2ecd, with a p99 of 219 ms.
 
@@ -30,10 +33,12 @@ That is 25 of 32 virtual cores. The [calculated floor](throughput.md) for gatewa
 | tmpfs, typical call | 9 | 36 | 9 | 35 | 6 |
 | tmpfs, slowest 1% | 24 | 115 | 23 | 86 | 7 |
 | tmpfs, slowest 1% of the worst run | 50 | 997 | 33 | 159 | 9 |
-@PHASES@
+| Disk, typical call of the slowest run | 246 | 1,046 | 43 | 1,004 | 69 |
+| Disk, its slowest 1% | 1,111 | 1,347 | 93 | 1,599 | 83 |
 
-A commit took 16 ms, of which a backend worked or waited for about 6; the rest is mostly the scheduler's next cycle. On tmpfs, the slowest calls wait in a scheduler's backlog. With 4% of slack, a stall of 0.4 to
+On tmpfs, a commit took 16 ms, of which a backend worked or waited for about 6; the rest is mostly the scheduler's next cycle. The slowest calls wait in a scheduler's backlog. With 4% of slack, a stall of 0.4 to
 0.8 s takes many seconds to clear. Two of the three runs had such a stall, and 0.4.0 had none above 0.14 s. **Its cause is unknown.**
+In a separate run, no collection, tick or batch took a scheduler 25 ms of CPU, and an idle fleet lent no engine at its start.
 
 Later runs without probes, alternating, on tmpfs:
 
@@ -48,13 +53,13 @@ The schedulers' equal cost hides a difference: with probes, 0.4.0 made 1,100 to 
 
 | Change | Evidence | Gain by itself |
 |---|---|---|
-| **Bounded cycles.** A scheduler handles 128 requests per commit, and a gateway yields after a read of 128 KiB | With one process per role and 4,000 calls/s offered, 2,050 to 3,430 completed while no process had more than 0.9 of a core. There were 10 commits a second, and whole seconds without a result: the backlog passed each role as one batch, while the others were idle | 1,579 to 2,705 calls/s in single runs on a shared machine, with the scheduler now saturated. With the next change, the full load on tmpfs rose from 11,800 to 14,700 calls/s to 16,600 to 19,900 |
+| **Bounded cycles.** A scheduler handles 128 requests per commit, and a gateway yields after a read of 128 KiB | With one process per role and 4,000 calls/s offered, 2,050 to 3,430 completed while no process had more than 0.9 of a core. There were 10 commits a second, and whole seconds without a result: the backlog passed each role as one batch, while the others were idle | 1,579 to 2,705 calls/s in single runs on a shared machine, with the scheduler now saturated. With the next change, the full load on tmpfs carried 16,600 to 19,900 calls/s instead of 11,800 to 14,700, though with less steal time |
 | **Python's own allocator,** with `MADV_COLLAPSE` for huge pages | `PYTHONMALLOC=malloc`, which huge pages had needed, put 18% of a scheduler's and 25% of a gateway's samples into glibc's allocator | At 2,200 calls/s, three runs: the gateway fell from 294 to 306 µs to 273 to 286, and its memory by a third. The scheduler and the host were unchanged. Without the collapse, the gateway took 281 to 287 µs; it matters for [streams](stream-cost.md) |
 | **Direct stores to struct fields** | msgspec's `__setattr__` kept 147 stores per call on CPython's generic path | 599,000 to 565,000 instructions per call in `shard_cost.py` |
 | **A commit interval that grows with the scheduler's utilization** | A call cost the scheduler 390 µs at 2,200 calls/s, and 270 in full batches | With 16 ms times the squared utilization, SQLite and 2,000 calls/s: 1,000 and 1,018 µs per call fell to 883 and 886, and the p50 rose from 19 to 28 ms. The factor is now 12 ms |
 | **Snapshots at half the rate of the entries** | They were 60% of a commit record | In the replayed shard, records shrank by 21%. A takeover of its 5,000 programs took 0.32 s of CPU instead of 0.28, and reads up to half as much again |
 | The benchmark loads every gateway | Five workers used five of the six, each at a full core | Not measured apart |
-| No order of live programs, no second parse of the SDK's messages, fewer temporary objects and calls | 2 to 4% of a profile each | @IR@ |
+| No order of live programs, no second parse of the SDK's messages, fewer temporary objects and calls | 2 to 4% of a profile each | With the snapshots, 565,000 to 537,000 instructions. That is still 18% above [0.4.0](shard-cost.md) |
 
 ## Tried or estimated, and not kept
 
