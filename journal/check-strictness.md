@@ -15,7 +15,7 @@ A model that wrote none of these changes compared each with its promise.
 
 ## Changes in 0.5.0
 
-Another model, which wrote none of them, judged these. It wrote the two replacements, and nobody else has judged those.
+Another model, which wrote none of them, judged these. It wrote the three replacements, and nobody else has judged those.
 
 | Change | State |
 |---|---|
@@ -25,7 +25,7 @@ Another model, which wrote none of them, judged these. It wrote the two replacem
 | A call's miss no longer rejects a finish of its program | No check changed. The product did, and a cancellation of that call is still rejected |
 | A cancelled or failed call of a real server may be charged its ceiling | Equals engines.md: an interrupted request is charged its bound |
 | A cancelled call without a ledger line may be charged the run's highest ceiling in an outage | Was weaker than Charge, because any outage counted. Replaced: the outage must cost an engine |
-| A real server's first attempt can vanish without a fault | Equals Rerun, since that attempt did no work. **Weaker for Charge:** the gap allows one ceiling, which the rerun check used to report. An exact check needs a ledger line for each returned attempt |
+| A real server's first attempt can vanish without a fault | Equals Rerun, since that attempt did no work. Was weaker for Charge, because the gap allowed one ceiling. Replaced: each charged attempt now has a ledger line, so outside outages a gap allows nothing |
 | The mixed-traffic simulation skipped P3 for an attempt that its server had recomputed | Was weaker than the limit "Recomputes in a server", because it excused all of the attempt's work. Replaced: only the recompute is excused |
 | The tests of a lost forwarding record | Stricter: the expected failure now passes, for live, finished and deleted programs |
 | The rolling upgrade's time scale fell from 10 to 3 | As strict: no limit changed, and the run gained a second model and streams on servers |

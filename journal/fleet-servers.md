@@ -66,6 +66,7 @@ the contexts that move, twice, and the lender's own peak follows within a minute
 **Slots are different.** After a zone's loss, three shards had one, one and two servers. The first two were full, and the third was half empty, which is
 a ratio of only two. A call without a slot gets no token, so a shard that lacks slots now borrows at a ratio of 1.5. In one run each of `zone-loss` in
 `experiments/failures`, the longest wait for a first token from 28 to 56 s after the loss fell from 32 s to 1.9 s, and the servers ran up to 129 calls instead of 116.
+No shard lacked slots in any of the 6,000 plans of the run `1, 1, 1, 0; 2` above.
 
 ## What failed
 

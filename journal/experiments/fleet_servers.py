@@ -8,10 +8,11 @@ import tempfile
 from pathlib import Path
 from statistics import fmean
 
+from plas.bench.metadata import ScoringWindow
 from plas.bench.report import build_report
 from plas.bench.scenarios.generator import GeneratedWorkload
 from plas.bench.simulator.settings import SimulationSettings
-from plas.bench.workload import ScoringWindow, write_workload
+from plas.bench.workload import write_workload
 from tests.balancing.shared_simulation import SharedSimulation
 
 DURATION_S = 2400.0

@@ -267,6 +267,15 @@ def test_only_a_server_returns_an_unstarted_call_without_a_fault(ceiling_us, exp
     assert run.list_failed_checks() == expected
 
 
+@pytest.mark.parametrize(("excess_us", "expected"), [(0, []), (1, ["overcharge"])])
+def test_call_that_a_server_returns_unsent_is_not_charged(excess_us, expected):
+    run = Run()
+    for line in run.ledger[2:]:
+        line.attempt, line.ceiling_us = 2, GRANT_US
+    run.set_final_total(4000 + excess_us)
+    assert run.list_failed_checks() == expected
+
+
 def test_ceiling_of_a_retry_does_not_apply_to_a_simulated_attempt():
     run = Run()
     run.retry_call_b()

@@ -100,7 +100,11 @@ def find_lost_attempts(evidence: Evidence, call: CallLog) -> set[int]:
         return set()
     waits = _find_returned_attempts(evidence, call).items()
     returned = {number for number, wait in waits if not evidence.find_outages(*wait)}
-    return set(range(1, call.attempts[-1].number)) - returned - call.displaced_us.keys()
+    numbers = set(range(1, call.attempts[-1].number)) - returned - call.displaced_us.keys()
+    started_at = call.attempts[-1].samples[0].at + evidence.max_clock_skew_s
+    if call.ceilings_us and not evidence.find_outages(call.find_earliest_admission(), started_at):
+        return numbers & call.ceilings_us.keys()  # The host has returned the others unsent.
+    return numbers
 
 
 def _compute_unused_grant_us(evidence: Evidence, call: CallLog, number: int) -> int:

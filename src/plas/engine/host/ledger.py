@@ -49,8 +49,11 @@ def _get_displaced_us(group: EngineGroup, report: Work) -> int:
 
 
 def _get_requested_us(report: Work) -> int:
+    """An attempt that is charged for unreported work gets a line, even without any service."""
     if isinstance(report, Progress) and report.needs_grant:
         return report.service_us + report.prefill_us
+    if isinstance(report, Finished) and report.outcome != "completed":
+        return int(report.outcome == "lost" or report.unconfirmed_service_us > 0)
     return 0
 
 
