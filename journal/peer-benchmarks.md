@@ -205,3 +205,68 @@ tokens, in [gateway-call-path.md](gateway-call-path.md).
 | 2k | 582 | 420 | 0.72 | 150 |
 | 60k | 2,053 | 888 | 0.43 | 384 |
 | 250k | 5,839 | 2,687 | 0.46 | 1,483 |
+
+## Claude Code sessions over a shared KV store
+
+The results are in [the manual](../docs/peer-benchmarks.md#claude-code-sessions-over-a-shared-kv-store). The 18 runs checked 778,000 answers. They took one router
+each, and started up to 16 minutes apart, so that their peaks would not coincide.
+
+### The window
+
+I first planned one period, to halve the time. But programs last for many minutes, so a first period offers 56% of the nominal load, and the second 95%.
+The drain of the simulations, 20,400 s, is too long for a live run. Dropping unfinished programs would reward starvation, and counting them as infinite would fail a quarter of the short ones
+for their tool delays. So the score takes the short programs for which three times `alone_s` fits before the stop.
+
+### Tuning
+
+Each row is one run on 8 engines, seed 1 and the first period, at 10 or 12 times real speed. The nominal loads of 0.4 and 0.7 are therefore about 0.23 and 0.40, and both have a p99 of
+a few programs. Some programs were unfinished in every run at 0.7, so its column is the goodput.
+
+| Router | Options | Short p99 at 0.4; floored | Goodput at 0.7 |
+|---|---|---|---|
+| vllm-router | `least_load` (kept) | 5.80; 2.64 | 66.7% |
+| | The same with soft session affinity | 11.4; 3.62 | |
+| | `consistent_hash` | 19.5; 3.67 | |
+| | `cache_aware`, balance thresholds 4 and 1.2 | 13.4; 4.29 | |
+| | Program scheduling, bound by tokens, with the global queue | 14.1; 4.02 | 57.5% |
+| | The same without that queue, and a capacity of 83% of the cache at 0.4 and 125% at 0.7 | 9.55; 3.43 | 59.8%, with much steal time |
+| Dynamo KV | Prefill load scale 30, `wspt`, queue threshold 0.5 (kept) | 5.87; 2.27 | |
+| | Defaults | 7.66; 2.28 | 61.7% |
+| | Prefill load scale 0.2 | 6.59; 2.43 | |
+| | Overlap credit 0.2, with scale 4 at 0.4 | 6.38; 2.33 | 60.0% |
+
+A store makes a move cheap, and no form of affinity beat the least load. Dynamo's settings hardly differ, and the kept one was not tuned for load 0.50. There it left
+30, 0 and 2 scored programs unfinished. Not run: Dynamo's ThunderAgent scheduler and session affinity, and the policies of both routers that need KV events with token IDs.
+
+**Two rounds of Dynamo's tuning measured the machine.** They gave medians of 3 to 5 instead of 1.2. Its frontend needs about 25 ms of CPU time per call, mostly for tokens, and Linux gave
+its session one fair share of a VM with a load average of 100 and up to 41% of steal time. A process's nice value does not count between sessions, so the later runs set that of each session (`/proc/PID/autogroup`).
+With a tokenizer cache of 4 GiB, a frontend grew to 14 GB.
+
+| CPU time of the router at 0.50, ms per call | plas, with its store and adapter | Dynamo's frontend | vllm-router |
+|---|---|---|---|
+| Idle time included | 18 to 19 | 27 to 29 | 4.3 to 4.6 |
+
+Dynamo's worker passes chunks of 256 tokens, and the others get one every 100 ms.
+
+### Where live and simulated differ
+
+| Cause | Evidence |
+|---|---|
+| Commits before a turn's first call | Six instead of one: [turn-latency](turn-latency.md). These runs had the first three of its four changes |
+| The remaining delay of a call | Turns of under a second took a median of 52 to 74 model ms longer. Adding that to each simulated call gives 3.22, 2.63 and 2.85 at 0.50, and 1.97, 2.21 and 1.92 at 0.25 |
+| One stall of the VM | It lasted about 25 s, and fell into the scored peak of seed 4102, where 12 of the 22 programs above 3 arrived within 26 model seconds. Without the arrivals in any 10 s in which the engines lagged over 100 ms, the scores are 3.17, 2.88 and 2.72 at 0.50, and 1.87, 2.10 and 1.86 at 0.25 |
+| The pacing of output | None: by the trace, a stream's end is read at once |
+
+So the delay and the stall explain the gap to within 10%. Learning and session inference were not tested apart: the simulation learns the tiers by the same code.
+The raw scores miss the goal of 10% on three of the six runs. That exclusion moves the peers' scores little, apart from vllm-router's 5.01 to 3.29, and its 77 to 59.
+
+plas then ran load 0.50 again at e3709714, which has the fourth change and a newer placement. The time scale was 3, and the stall fell into the warm-up.
+
+| Seed | Live | Simulated | Gap | Median delay of a turn under a second, model ms | Simulated with that delay |
+|---|---|---|---|---|---|
+| 4101 | 3.00 | 2.74 | 9% | 86 | 2.92 |
+| 4102 | 2.81 | 2.64 | 6% | 85 | 2.80 |
+| 4103 | 3.17 | 2.79 | 14% | 95 | 3.03 |
+
+That delay is still about 30 ms of wall time, so the fourth change shows no gain here: the time scale already divides the commit interval that it avoids.
+What stands in the way is that delay, of which about 20 ms also occur on an idle fleet, times the time scale. A run at real speed takes 90 minutes, and was not made.
