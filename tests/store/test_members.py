@@ -19,6 +19,7 @@ import pytest
 from plas.deploy.member.context import MemberContext
 from plas.deploy.member.etcd_client import CONFIRMATION_KEY, EtcdClient
 from plas.deploy.member.patroni import LEADER_KEY
+from plas.runtime.ports import PortReservations
 from plas.store.connect import create_store
 from plas.store.interface import CommitStatus
 from plas.store.postgres.replication import CLIENT_ROLE
@@ -333,3 +334,28 @@ async def test_restart_applies_a_lower_max_connections(servers: StoreServers) ->
         await wait_until(lambda: all(map(has_lower_value, members)))
         await wait_for_redundancy(servers)
         await writer.wait_for_commits()
+
+
+async def test_member_is_ready_only_while_it_could_take_part_in_a_failover(
+    servers: StoreServers,
+) -> None:
+    def get_readiness() -> int | None:
+        with suppress(httpx.TransportError):
+            return httpx.get(f"http://{address}/ready").status_code
+        return None
+
+    primary, standby, _ = await wait_for_redundancy(servers)
+    address = f"{HOST}:{servers.enter_context(PortReservations()).allocate_port(HOST)}"
+    standby.stop()
+    standby.command.append(f"--readiness-listen={address}")
+    with connect_to(servers, primary) as connection:
+        connection.execute("ALTER SYSTEM SET wal_keep_size = '16MB'")
+        connection.execute("SELECT pg_reload_conf()")
+        standby.start()
+        await wait_until(lambda: get_readiness() == 200)
+        pause_replication(servers, primary, standby)
+        connection.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 20 << 20))")
+        await wait_until(lambda: get_readiness() == 503)
+        connect_to(servers, standby).close()  # A probe of PostgreSQL itself would succeed.
+        primary.send_signal_to_all(signal.SIGCONT)
+        await wait_until(lambda: get_readiness() == 200)

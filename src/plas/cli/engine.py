@@ -18,6 +18,8 @@ import uvloop
 from plas.cli.node_config import load_node_config
 from plas.cli.options import (
     add_preset_argument,
+    add_readiness_argument,
+    parse_address,
     parse_non_negative_int,
     parse_positive_float,
     parse_positive_int,
@@ -37,18 +39,10 @@ from plas.engine.simulated.context_store import create_shared_store
 from plas.engine.simulated.engine import SimulatedEngine
 from plas.protocol.cost_model import ENGINE_PRESETS, HOST_TIER_PRESETS
 from plas.protocol.engines import SIMULATED_MODEL, EngineSpec
-from plas.protocol.rpc import split_address
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.ports import join_address
 from plas.runtime.reload import start_reloading
 from plas.runtime.security import is_loopback
-
-
-def parse_address(text: str) -> tuple[str, int]:
-    try:
-        return split_address(text)
-    except ValueError as error:
-        raise argparse.ArgumentTypeError(str(error)) from error
 
 
 def parse_loopback_address(text: str) -> tuple[str, int]:
@@ -122,12 +116,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="N",
         help="number of simulated engines (default: %(default)s)",
     )
-    parser.add_argument(
-        "--readiness-listen",
-        type=parse_address,
-        metavar="HOST:PORT",
-        help="answer `GET /ready` there, with 200 while the host serves and 503 otherwise",
-    )
+    add_readiness_argument(parser, "the host serves")
     add_server_arguments(parser)
     add_discovery_arguments(parser)
 
@@ -212,7 +201,7 @@ async def _run_host(
             spec = _build_spec(arguments, index, shard_count)
             host.add_engine(SimulatedEngine(spec, config.policy, random.Random(), None, store))
     if arguments.readiness_listen:
-        from plas.engine.host.readiness import serve_readiness
+        from plas.runtime.readiness import serve_readiness
 
         services.append(lambda: serve_readiness(arguments.readiness_listen, is_ready))
 

@@ -9,10 +9,27 @@ import msgspec
 
 from plas.client.connection import parse_endpoint
 from plas.protocol.cost_model import ENGINE_PRESETS
+from plas.protocol.rpc import split_address
 from plas.protocol.settings import PolicySettings
 
 DEFAULT_ENGINE_COUNT = 16
 DEFAULT_POLICY = PolicySettings()
+
+
+def parse_address(text: str) -> tuple[str, int]:
+    try:
+        return split_address(text)
+    except ValueError as error:
+        raise argparse.ArgumentTypeError(str(error)) from error
+
+
+def add_readiness_argument(parser: argparse.ArgumentParser, condition: str) -> None:
+    parser.add_argument(
+        "--readiness-listen",
+        type=parse_address,
+        metavar="HOST:PORT",
+        help=f"answer `GET /ready` there, with 200 while {condition} and 503 otherwise",
+    )
 
 
 def parse_positive_int(text: str) -> int:

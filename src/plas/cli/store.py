@@ -20,6 +20,7 @@ from plas.admin.backup.sets import check_backup_set
 from plas.admin.recover import RecoveryOptions, recover_fleet
 from plas.admin.recovery_plan import Loss
 from plas.cli.node_config import load_node_config
+from plas.cli.options import add_readiness_argument
 from plas.deploy.data_directory import IDENTITY_FILE, lock_cluster
 from plas.deploy.member.context import MemberContext
 from plas.runtime.config import ClusterConfig, ConfigError
@@ -73,6 +74,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     back_end.add_argument(
         "--member", metavar="NAME", help="run this one of the cell's `store_members`"
     )
+    add_readiness_argument(parser, "the member could take part in a failover")
 
 
 def run(arguments: argparse.Namespace) -> int:
@@ -93,6 +95,8 @@ def run(arguments: argparse.Namespace) -> int:
             raise ConfigError(
                 f"cell {arguments.cell} has a replicated store, so --member is required"
             )
+        elif arguments.readiness_listen and not arguments.member:
+            raise ConfigError("--readiness-listen requires --member")
         elif (arguments.data_dir / IDENTITY_FILE).exists():
             raise ConfigError(
                 f"{arguments.data_dir} holds a cluster, so use `plas up` or `plas backup`"
@@ -148,7 +152,7 @@ async def _run_member(config: ClusterConfig, arguments: argparse.Namespace, lock
     check_listen_address(config, join_address(context.member.host, context.member.status_port))
     supervisor = MemberSupervisor(context)
     _start_certificate_renewal(config, context.member.host, supervisor.renew_certificate)
-    running = asyncio.create_task(supervisor.run())
+    running = asyncio.create_task(supervisor.run(arguments.readiness_listen))
 
     def stop() -> None:
         if not running.cancelling():

@@ -109,29 +109,38 @@ class MemberStatus(msgspec.Struct, frozen=True):
     """PostgreSQL is about to restart, to lower its `limits`."""
 
 
-def summarize_store(primary: MemberStatus, peers: list[MemberStatus]) -> StoreStatus:
-    """Describe the disk with the least free space, and the standbys that follow `primary`."""
-    standbys = [peer for peer in peers if peer.database.is_following(primary)]
-    lsns = [member.database.position[1] for member in (primary, *standbys)]
-    free_bytes, total_bytes = min(member.disk_space for member in (primary, *peers))
-    synchronous = [peer for peer in standbys if f'"{peer.name}"' in primary.database.standby_names]
+def _list_synchronous(primary: MemberStatus, peers: list[MemberStatus]) -> list[MemberStatus]:
+    names = primary.database.standby_names
+    return [p for p in peers if p.database.is_following(primary) and f'"{p.name}"' in names]
+
+
+def list_ready_names(primary: MemberStatus, peers: list[MemberStatus]) -> list[str]:
+    """Return the members that could take part in a failover, also `primary`."""
     reachable_names = {member.name for member in (primary, *peers)}
     # After a failover, a standby with more lag would first have to copy the whole database.
-    min_lsn = lsns[0] - max(primary.database.wal_keep_bytes, WAL_SEGMENT_BYTES)
-    ready_count = sum(
-        member.is_caught_up
+    min_lsn = primary.database.position[1] - max(primary.database.wal_keep_bytes, WAL_SEGMENT_BYTES)
+    return [
+        member.name
+        for member in (primary, *_list_synchronous(primary, peers))
+        if member.is_caught_up
         and (member is primary or not member.has_damaged_data)
         and not member.has_pending_restart
         and member.etcd.has_quorum
         and not reachable_names.intersection(member.unreachable_names)
         and member.database.position[1] >= min_lsn
-        for member in (primary, *synchronous)
-    )
+    ]
+
+
+def summarize_store(primary: MemberStatus, peers: list[MemberStatus]) -> StoreStatus:
+    """Describe the disk with the least free space, and the standbys that follow `primary`."""
+    standbys = [peer for peer in peers if peer.database.is_following(primary)]
+    lsns = [member.database.position[1] for member in (primary, *standbys)]
+    free_bytes, total_bytes = min(member.disk_space for member in (primary, *peers))
     return StoreStatus(
         disk_free_bytes=free_bytes,
         disk_total_bytes=total_bytes,
         standby_count=len(standbys),
-        synchronous_standby_count=len(synchronous),
+        synchronous_standby_count=len(_list_synchronous(primary, peers)),
         replication_lag_bytes=lsns[0] - min(lsns),
-        unready_member_count=MEMBER_COUNT - ready_count,
+        unready_member_count=MEMBER_COUNT - len(list_ready_names(primary, peers)),
     )

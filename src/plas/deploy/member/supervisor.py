@@ -37,6 +37,7 @@ from plas.deploy.member.restarts import (
     wait_until_restartable,
 )
 from plas.deploy.member.stalls import Stall, StallDetector, read_activity
+from plas.deploy.member.status import list_ready_names
 from plas.deploy.member.zeroed_pages import PageScan, TailScan
 from plas.runtime.config import ConfigError
 from plas.store.postgres.replication import choose_first_primary
@@ -81,7 +82,7 @@ class MemberSupervisor:
         self._patroni: subprocess.Popen[bytes] | None = None
         self._is_draining = False
 
-    async def run(self) -> None:
+    async def run(self, readiness_address: tuple[str, int] | None = None) -> None:
         """Run until cancelled. Raises `OSError` if the status port is taken."""
         async with AsyncExitStack() as stack:
             stack.push_async_callback(self._etcd_client.close)
@@ -105,8 +106,19 @@ class MemberSupervisor:
                     tasks.create_task(self._limits.run())
                     tasks.create_task(self._repeat(self._etcd.run_session))
                     tasks.create_task(self._repeat(self._run_patroni))
+                    if readiness_address:
+                        from plas.runtime.readiness import serve_readiness
+
+                        tasks.create_task(serve_readiness(readiness_address, self._is_ready))
             except* ConfigError as errors:
                 raise errors.exceptions[0] from None
+
+    def _is_ready(self) -> bool:
+        """Tell whether this member could take part in a failover, as `plas status` requires."""
+        own = self._failover.status
+        primary = own if own.database.is_confirmed_primary() else self._failover.find_primary()
+        others = [status for status in (own, *self._peers.get_statuses()) if status is not primary]
+        return primary is not None and own.name in list_ready_names(primary, others)
 
     def renew_certificate(self) -> None:
         try:

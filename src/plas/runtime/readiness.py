@@ -1,4 +1,4 @@
-"""The HTTP route by which an orchestrator asks whether an engine host serves."""
+"""The HTTP route by which an orchestrator asks whether a process is ready."""
 
 import asyncio
 from collections.abc import Callable
