@@ -30,6 +30,11 @@ Before the last checkpoint the file is authoritative; after it, `pg_xact_status`
 primary fails loudly. A status cannot, so this damage rules out a promotion. The member can still have the most WAL. Its peers then
 stream from it, tie with it, and win. The first version deadlocked there, because the peers' replication slots were only created after a promotion.
 
+The first version took `next_xid` of `pg_control` as the end of the written statuses after a shutdown checkpoint. A standby's replay advances that field
+without writing any. So a former primary found its own later commits "lost", and copied the whole database, 30 to 40 s after its restart. Only
+[slow rollouts under load](kubernetes.md) showed it. Until its next restartpoint, such a standby now confirms the file's zeros with `pg_xact_status`, and
+so misses zeros under a page that it has cached. The exact bound is only in the WAL record, which would take a `pg_waldump` that can fail.
+
 Patching the file with the peer's answer would avoid a copy, but hint bits can already have spread the wrong status to the tables.
 
 **Cost.** Each promotion waits for one scan, which starts at the supervisor's next tick and reads one byte per four transactions.

@@ -4,7 +4,14 @@ import random
 
 import pytest
 
-from plas.deploy.member.commit_log import FILE_BYTES, IDS_PER_FILE, iterate_ids_without_status
+from plas.deploy.member.commit_log import (
+    FILE_BYTES,
+    IDS_PER_FILE,
+    CommitLogScan,
+    iterate_ids_without_status,
+)
+from plas.deploy.member.context import MemberContext
+from plas.deploy.member.database import Database
 from plas.store.connect import create_store
 from plas.store.interface import ProgramStatus, ReadProgram, ReadResult, StoredProgram
 from tests.store.members import connect_to, wait_for_redundancy, write_checkpoint
@@ -101,6 +108,33 @@ async def test_sector_that_is_zeroed_on_a_running_standby_rules_out_its_promotio
     primary.stop()
     await assert_row_survives(servers, store, damaged, 2)
     assert "promoting at" not in damaged.log_path.read_text().partition("caught up")[2]
+
+
+async def test_former_primary_does_not_suspect_the_statuses_that_it_has_yet_to_write(
+    servers, store
+):
+    """Its last restartpoint is its shutdown, but replay advances `next_xid` in `pg_control`."""
+    former_primary, *_ = await wait_for_redundancy(servers)
+    former_primary.stop()
+    await commit_batch(store, 2)
+    former_primary.start()
+    primary, *_ = await wait_for_redundancy(servers)
+    with connect_to(servers, primary) as connection:
+        [(committed_id,)] = connection.execute("SELECT txid_current()")
+        connection.execute("CHECKPOINT")
+        for statement in ("CREATE TABLE dropped ()", "DROP TABLE dropped"):
+            connection.execute(statement)  # The replay of the second writes `pg_control`.
+    query = """SELECT FROM pg_control_checkpoint()
+               WHERE split_part(next_xid, ':', 2)::bigint > %s AND oldest_active_xid = 0"""
+    with connect_to(servers, former_primary) as connection:
+        await wait_until(lambda: connection.execute(query, [committed_id]).rowcount)
+    context = MemberContext(servers.config, 0, former_primary.name, former_primary.data_directory)
+    database = Database(context)
+    scan = CommitLogScan(context, database)
+    await scan.find_suspects(is_first=False)
+    async with await database.connect(context.members[primary.name], "postgres") as peer:
+        await scan.compare_suspects(peer, lambda: True)
+    assert not scan.is_damaged
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -26,11 +26,13 @@ MAX_SUSPECTS_PER_GAP = 4096
 
 _HAS_ALL_STATUSES = bytes(all(byte >> shift & 3 for shift in range(0, 8, 2)) for byte in range(256))
 # Each ID has its epoch. A transaction before `unflushed_id` ended before the last checkpoint, which
-# has written its status. A shutdown checkpoint has no `oldest_active_xid`.
+# has written its status. A shutdown checkpoint has no `oldest_active_xid`. A standby's replay
+# advances `next_xid` without a restartpoint, so `unflushed_id` can then be too high.
 _RANGE_QUERY = """
 SELECT next_id - ((next_id - oldest_xid::text::bigint) & 4294967295) AS oldest_id,
     next_id - coalesce((next_id - nullif(oldest_active_xid::text::bigint, 0)) & 4294967295, 0)
-        AS unflushed_id
+        AS unflushed_id,
+    oldest_active_xid <> 0 OR NOT pg_is_in_recovery() AS is_exact
 FROM pg_control_checkpoint(), LATERAL (
     SELECT (split_part(next_xid, ':', 1)::bigint << 32) + split_part(next_xid, ':', 2)::bigint
 ) AS checkpoint (next_id)
@@ -64,15 +66,19 @@ class CommitLogScan:
 
     async def find_suspects(self, is_first: bool) -> bool:
         async with await self._database.connect(self._context.member, "postgres") as connection:
-            [(oldest_id, unflushed_id)] = await (await connection.execute(_RANGE_QUERY)).fetchall()
+            cursor = await connection.execute(_RANGE_QUERY)
+            [(oldest_id, unflushed_id, is_exact)] = await cursor.fetchall()
             if is_first:
                 cursor = await connection.execute(_UNFLUSHED_ABORTS_QUERY, [unflushed_id])
                 self._suspect_ids.update(row.id for row in await cursor.fetchall())
-        ids = iterate_ids_without_status(
-            self._context.postgres_directory / "pg_xact", oldest_id, unflushed_id
-        )
-        self._suspect_ids |= await asyncio.to_thread(set, ids)
-        self._suspect_ids -= self._aborted_ids
+            directory = self._context.postgres_directory / "pg_xact"
+            ids = await asyncio.to_thread(
+                list, iterate_ids_without_status(directory, oldest_id, unflushed_id)
+            )
+            if ids and not is_exact:
+                rows = await (await connection.execute(_STATUS_QUERY, [ids])).fetchall()
+                ids = [row.id for row in rows if row.status == "aborted"]
+        self._suspect_ids = self._suspect_ids.union(ids) - self._aborted_ids
         return bool(self._suspect_ids)
 
     async def compare_suspects(
