@@ -6,6 +6,7 @@ import importlib
 import json
 import shutil
 import subprocess
+import sys
 import tomllib
 
 import pytest
@@ -19,6 +20,8 @@ from tests.operations.helpers import DEPLOY_DIRECTORY
 
 CHART_DIRECTORY = DEPLOY_DIRECTORY / "helm" / "plas"
 KUBERNETES_VERSION = "1.34"
+DNS_CACHE_TTL_S = 30
+HOOK_KEY = "helm.sh/hook"
 VALUES = {
     "default": {},
     "selector": {
@@ -53,8 +56,12 @@ def render_objects(values, *options):
     return list(filter(None, yaml.safe_load_all(result.stdout)))
 
 
-def select_objects(objects, *kinds):
-    return {item["metadata"]["name"]: item for item in objects if item["kind"] in kinds}
+def select_objects(objects, *kinds, hook=None):
+    return {
+        item["metadata"]["name"]: item
+        for item in objects
+        if item["kind"] in kinds and item["metadata"].get("annotations", {}).get(HOOK_KEY) == hook
+    }
 
 
 def write_config(objects, directory):
@@ -63,8 +70,13 @@ def write_config(objects, directory):
     return directory / "fleet.toml"
 
 
-def parse_arguments(workload, pod_index=0):
+def get_container(workload):
     [container] = workload["spec"]["template"]["spec"]["containers"]
+    return container
+
+
+def parse_arguments(workload, pod_index=0):
+    container = get_container(workload)
     command, *options = (item.replace("$(POD_INDEX)", str(pod_index)) for item in container["args"])
     parser = argparse.ArgumentParser(allow_abbrev=False)
     importlib.import_module(f"plas.cli.{command}").add_arguments(parser)
@@ -88,9 +100,7 @@ def test_objects_are_valid_and_match_the_configuration(values, tmp_path):
     for name, workload in select_objects(objects, "Deployment", "StatefulSet").items():
         spec = workload["spec"]
         assert budgets[name]["spec"]["selector"] == spec["selector"]
-        assert (
-            spec["replicas"] > 1 and "readinessProbe" in spec["template"]["spec"]["containers"][0]
-        )
+        assert spec["replicas"] > 1 and "readinessProbe" in get_container(workload)
         for index in range(spec["replicas"]):
             arguments, host = parse_arguments(workload, index), f"{name}-{index}.{name}.llm.svc"
             if "serviceName" in spec:
@@ -142,6 +152,7 @@ def test_only_the_named_tag_is_finalized():
         ({"servers": {"selector": "a=b", "dns": "http://a"}}, "only one of"),
         (VALUES["external"] | {"cellCount": 2}, "one URL for each"),
         ({"cellCount": 0}, "at least 1"),
+        ({"auth": {"apiKeys": {"revoked": ""}}}, "authentication would be off"),
     ],
 )
 def test_contradictory_values_are_rejected(values, message):
@@ -158,6 +169,55 @@ def test_chart_has_the_version_of_the_package():
 def test_schedulers_get_further_environment_variables():
     variable = {"name": "OTEL_EXPORTER_OTLP_ENDPOINT", "value": "http://collector:4318"}
     workloads = select_objects(render_objects({"scheduler": {"env": [variable]}}), "StatefulSet")
-    [container] = workloads["fleet-scheduler-0"]["spec"]["template"]["spec"]["containers"]
+    container = get_container(workloads["fleet-scheduler-0"])
     assert [item["name"] for item in container["env"]] == ["POD_INDEX", variable["name"]]
     assert container["env"][-1] == variable
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        "",
+        "[limits]\nprompt_cache_bytes = 8_589_934_592  # 8 GiB",
+        "# limits.prompt_cache_bytes = 1\nlimits = { prompt_cache_bytes=5000000 }",
+    ],
+)
+def test_memory_requests_cover_the_prompt_caches(settings, tmp_path):
+    objects = render_objects({"servers": {"selector": "app=vllm"}, "settings": settings})
+    cache_bytes = load_node_config(write_config(objects, tmp_path), 0).limits.prompt_cache_bytes
+    workloads = select_objects(objects, "Deployment", "StatefulSet")
+    for name in ("fleet-scheduler-0", "fleet-engine-0"):
+        requests = get_container(workloads[name])["resources"]["requests"]
+        assert requests == {"cpu": "250m", "memory": f"{(cache_bytes >> 20) + 512}Mi"}
+
+
+def test_memory_request_is_small_without_servers_and_can_be_set():
+    objects = render_objects({"engine": {"resources": {"requests": {"memory": "5Gi"}}}})
+    workloads = select_objects(objects, "Deployment", "StatefulSet")
+    for name, memory in (("fleet-scheduler-0", "256Mi"), ("fleet-engine-0", "5Gi")):
+        assert get_container(workloads[name])["resources"]["requests"]["memory"] == memory
+
+
+def test_readiness_alone_delays_the_stop_of_the_next_stateful_pod():
+    """A disruption budget ignores `minReadySeconds`."""
+    workloads = select_objects(render_objects({}), "StatefulSet")
+    probes = {name: get_container(item)["readinessProbe"] for name, item in workloads.items()}
+    assert all(probe["initialDelaySeconds"] > DNS_CACHE_TTL_S for probe in probes.values())
+    _, port = parse_arguments(workloads["fleet-store-0"]).readiness_listen
+    assert probes["fleet-store-0"]["httpGet"] == {"path": "/ready", "port": port}
+
+
+@pytest.mark.parametrize(("target_count", "exit_code"), [(1, 1), (2, 0), (3, 0)])
+def test_rollback_cannot_remove_a_cell(target_count, exit_code, tmp_path):
+    current_path = write_config(render_objects({"cellCount": 2}), tmp_path)
+    target_objects = render_objects({"cellCount": target_count})
+    [job] = select_objects(target_objects, "Job", hook="pre-rollback").values()
+    script, _, count = get_container(job)["args"]
+    command = [sys.executable, "-c", script, current_path, count]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert (result.returncode, "delete a cell" in result.stderr) == (exit_code, bool(exit_code))
+
+
+def test_empty_tenant_revokes_a_key(tmp_path):
+    objects = render_objects({"auth": {"apiKeys": {"old": "", "new": "tenant"}}})
+    assert load_node_config(write_config(objects, tmp_path), 0).auth.api_keys == {"new": "tenant"}

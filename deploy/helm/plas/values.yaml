@@ -14,7 +14,8 @@ shardsPerCell: 1
 auth:
   # Authenticates nodes to each other, and can never change.
   secret: ""
-  # Maps each key, or sha256:DIGEST, to its tenant.
+  # Maps each key, or sha256:DIGEST, to its tenant. An empty tenant revokes the key.
+  # The first entry replaces the generated key.
   apiKeys: {}
   operatorKeys: []
 
@@ -45,20 +46,24 @@ servers:
 gateway:
   replicas: 2
   serviceType: ClusterIP
+  # Add the size of the request bodies that a gateway has open at once.
   resources: {requests: {cpu: 250m, memory: 256Mi}}
 
 scheduler:
   replicas: 2
   # Further environment variables, such as {name: OTEL_EXPORTER_OTLP_ENDPOINT, value: URL}.
   env: []
-  resources: {requests: {cpu: 250m, memory: 256Mi}}
+  # The memory request defaults to limits.prompt_cache_bytes (2 GiB) of `settings` plus 512Mi, or to
+  # 256Mi with simulated engines. A limit must not be below it.
+  resources: {requests: {cpu: 250m}}
 
 engine:
   replicas: 2
   # Further options of `plas engine`, such as --server-model=NAME.
   arguments: []
   drainTimeoutSeconds: 120
-  resources: {requests: {cpu: 250m, memory: 256Mi}}
+  # The memory request has the same default as a scheduler's.
+  resources: {requests: {cpu: 250m}}
 
 store:
   # Your own PostgreSQL, one URL for each cell, in place of the three members.

@@ -72,6 +72,28 @@ name: POD_INDEX
 valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}
 {{- end }}
 
+{{/* The next pod of a StatefulSet may stop only once the other nodes have resolved this one's new
+address, and the cluster's DNS caches the old one for 30 s. Disruption budgets ignore
+`minReadySeconds`, and so do the rollouts of many Kubernetes versions. */}}
+{{- define "plas.probeSchedule" -}}
+initialDelaySeconds: 35
+periodSeconds: 5
+{{- end }}
+
+{{/* The resources of a role with a prompt cache. With real servers, its default memory request
+covers a full cache, since the kubelet first evicts the pods that exceed their requests. */}}
+{{- define "plas.resourcesWithCache" -}}
+{{- $values := .root.Values -}}
+{{- $mebibytes := 256 -}}
+{{- if or $values.servers.selector $values.servers.dns -}}
+{{- $setting := regexFind "(?m)^[^#\n]*prompt_cache_bytes\\s*=\\s*[0-9_]+" $values.settings -}}
+{{- $cacheBytes := regexFind "[0-9_]+$" $setting | replace "_" "" | default "2147483648" | int64 -}}
+{{- $mebibytes = div $cacheBytes 1048576 | add 512 -}}
+{{- end -}}
+{{- $defaults := dict "requests" (dict "memory" (printf "%dMi" $mebibytes)) -}}
+{{ merge (deepCopy (get $values .role).resources) $defaults | toJson }}
+{{- end }}
+
 {{/* `size` is that of each pod's volume. */}}
 {{- define "plas.volumeClaimTemplates" -}}
 {{- if .root.Values.persistence.enabled -}}

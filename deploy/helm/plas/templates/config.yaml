@@ -16,6 +16,9 @@
 {{- if and .Values.store.postgresUrls (ne (len .Values.store.postgresUrls) $cellCount) }}
 {{- fail "store.postgresUrls must have one URL for each of the cellCount cells" }}
 {{- end }}
+{{- if and .Values.auth.apiKeys (not (values .Values.auth.apiKeys | compact)) }}
+{{- fail "auth.apiKeys must give at least one key a tenant, or else authentication would be off" }}
+{{- end }}
 apiVersion: v1
 kind: Secret
 metadata:

@@ -63,7 +63,7 @@ subjects:
             - name: PLAS_SERVER_API_KEY
               valueFrom: {secretKeyRef: {name: {{ quote . }}, key: api-key}}
           {{- end }}
-          resources: {{ toJson $.Values.engine.resources }}
+          resources: {{ include "plas.resourcesWithCache" $context }}
           readinessProbe:
             httpGet: {path: /ready, port: 7200}
             periodSeconds: 2

@@ -3,8 +3,6 @@
 ---
 {{ include "plas.workload" $context }}
   replicas: {{ int $.Values.scheduler.replicas }}
-  # The other nodes must have resolved its new address before the next scheduler stops.
-  minReadySeconds: 35
   template:
     metadata:
       labels: {{- include "plas.labels" $context | nindent 8 }}
@@ -22,9 +20,9 @@
             {{- range $.Values.scheduler.env }}
             - {{ toJson . }}
             {{- end }}
-          resources: {{ toJson $.Values.scheduler.resources }}
+          resources: {{ include "plas.resourcesWithCache" $context }}
           # It listens once its store has answered.
           readinessProbe:
             tcpSocket: {port: 7100}
-            periodSeconds: 5
+            {{- include "plas.probeSchedule" . | nindent 12 }}
 {{- end }}

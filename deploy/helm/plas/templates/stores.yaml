@@ -3,8 +3,6 @@
 ---
 {{ include "plas.workload" $context }}
   replicas: 3
-  # A member accepts connections before it has caught up, and only then may the next one stop.
-  minReadySeconds: 30
   template:
     metadata:
       labels: {{- include "plas.labels" $context | nindent 8 }}
@@ -17,12 +15,12 @@
             - --cell={{ $cell }}
             - --member=db$(POD_INDEX)
             - --data-dir=/data/store
+            - --readiness-listen=0.0.0.0:7200
           env:
             - {{- include "plas.podIndexVariable" . | nindent 14 }}
           resources: {{ toJson $.Values.store.resources }}
           readinessProbe:
-            exec:
-              command: [sh, -c, 'pg_isready --host "$HOSTNAME"']
-            periodSeconds: 5
+            httpGet: {path: /ready, port: 7200}
+            {{- include "plas.probeSchedule" . | nindent 12 }}
             timeoutSeconds: 5
 {{- end }}
