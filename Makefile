@@ -6,7 +6,7 @@ PIP_INSTALL = .venv/bin/python -m pip install --quiet --constraint requirements.
 
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(CURDIR)/.tools/agents/bin:$(PATH)
 
-.PHONY: demo test test-sglang lint format install tools sglang lock
+.PHONY: demo test test-sglang test-kubernetes lint format install tools sglang lock
 
 demo: install
 	.venv/bin/plas demo
@@ -16,6 +16,11 @@ test: .venv/.dev-installed tools
 
 test-sglang: .venv/.dev-installed sglang
 	.venv/bin/pytest tests/sglang $(PYTEST_ARGUMENTS)
+
+# It uses the cluster of the current kubeconfig, and the kubectl and helm on PATH.
+test-kubernetes: .venv/.dev-installed
+	$(if $(IMAGE),,$(error set IMAGE to the REPOSITORY:TAG of an image built from deploy/Containerfile))
+	.venv/bin/python -m tests.kubernetes $(IMAGE) $(KUBERNETES_ARGUMENTS)
 
 lint: .venv/.dev-installed
 	.venv/bin/ruff format --check .

@@ -4,10 +4,13 @@ Once the fleet is finalized, gateways and engine hosts send `ActivityReport`. A 
 those, and stores the count in its shards' records and in the column `layout.report_count`.
 
 Code is only appended to modules and classes, so it depends on names, but on no line of the source.
+
+    python -m tests.upgrades.next_release DIRECTORY    # Writes a build context for its image.
 """
 
 import ast
 import shutil
+import sys
 from pathlib import Path
 
 import plas
@@ -109,3 +112,9 @@ def _insert_after(path: Path, name: str, code: str) -> None:
     ]
     lines.insert(definition.end_lineno, code)
     path.write_text("\n".join(lines) + "\n")
+
+
+if __name__ == "__main__":
+    write_next_release(Path(sys.argv[1], "src"))
+    for name in ("LICENSE", "pyproject.toml", "requirements.lock"):
+        shutil.copy(Path(__file__).parents[2] / name, sys.argv[1])

@@ -73,7 +73,7 @@ async def upgrade_under_load(fleet, next_release):
         upgrade = asyncio.create_task(asyncio.to_thread(roll_and_finalize, fleet, next_release))
         upgrade.add_done_callback(lambda _: stop.set())
         heads, *_ = await asyncio.gather(
-            run_streams(fleet.urls, WORKER_COUNT, stop.is_set),
+            run_streams(fleet.urls, recorder.API_KEYS["red"], WORKER_COUNT, TIMEOUT_S, stop.is_set),
             run_load(fleet.urls, fleet.directory, MAX_DURATION_S, WORKER_COUNT, 0, 1, stop.is_set),
             upgrade,
         )
