@@ -13,6 +13,7 @@ import psutil
 from plas.deploy.data_directory import CONFIG_FILE
 from plas.launcher.cluster import watch_for_stop
 from plas.runtime.children import PLAS_COMMAND, spawn_child
+from plas.runtime.huge_pages import GLIBC_ENVIRONMENT
 from scripts.target_fleet.layout import PROXY_PORTS, Layout
 
 PROXY_CONFIG_PATH = Path(__file__).parents[2] / "deploy" / "haproxy.cfg"
@@ -145,6 +146,7 @@ def run_machine(layout: Layout, directory: Path, store_directory: Path) -> None:
         name: spawn_child(
             [str(argument) for argument in command],
             directory / "logs" / f"{name}.log",
+            extra_environment={} if name.startswith("store") else GLIBC_ENVIRONMENT,
         )
         for name, command in list_commands(layout, directory, store_directory).items()
     }

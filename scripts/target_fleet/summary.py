@@ -209,6 +209,8 @@ def summarize_run(layout: Layout, run: Run, start_s: float, end_s: float) -> Sam
             f"short {slowdowns['p50_p90_p99']}"
         )
     is_selected = (call.started_s >= start_s) & (call.started_s < end_s) & (call.retry_count == 0)
+    workers = np.repeat(range(len(results)), [*map(len, calls_by_worker)])
+    client_indexes = workers % len(layout.clients)
     last_samples = [items[-1] for items in samples.values()]
     summary = {
         "calls": len(calls),
@@ -226,6 +228,10 @@ def summarize_run(layout: Layout, run: Run, start_s: float, end_s: float) -> Sam
         "ready_s": list_quantiles([item["ready_s"] for item in last_samples if "ready_s" in item]),
         "worker_ended_s": list_quantiles([result.ended_s for result in results]),
         "worker_p99_lag_s": list_quantiles([result.p99_lag_s for result in results]),
+        "path_p50_p99_s_by_client": {
+            host: list_quantiles(path_s[client_indexes == index], (0.5, 0.99))
+            for index, host in enumerate(layout.clients)
+        },
         "timeline": timeline,
         **summarize_resources(samples, run.start_at + start_s, run.start_at + end_s),
         **summarize_calls(layout, calls[is_selected]),
