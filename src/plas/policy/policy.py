@@ -56,8 +56,8 @@ from plas.protocol.priority import (
 from plas.protocol.settings import Limits, PolicySettings, TenantSettings
 
 SCHEDULE_INTERVAL_S = 0.4
-MAX_ADDITION_COST = 32
-"""A change of the engines visits all of them, so a larger pool applies several additions at once,
+MAX_CHANGE_COST = 32
+"""A change of the engines visits all of them, so a larger pool applies several changes at once,
 at the latest in the next `schedule`."""
 
 
@@ -66,6 +66,7 @@ class PlasPolicy:
         self._settings = settings
         self._limits = limits
         self._dispatcher = dispatcher
+        self._engine_change_count = 0
         self._pool = EnginePool()
         self._contexts = ContextTracker(self._pool)
         self._slots = ActiveSlots(limits)
@@ -92,13 +93,11 @@ class PlasPolicy:
     def add_engine(self, engine: EngineHandle, now: float) -> None:
         self._pool.add_engine(engine)
         self._pool.get_load(engine).apply_share(self._parameters.restore_watermark, now)
-        self._next_schedule_at = now
-        if len(self._pool.added_loads) > len(self._pool.loads) // MAX_ADDITION_COST:
-            self._handle_engine_change(now)
+        self._record_engine_change(now)
 
     def remove_engine(self, engine: EngineHandle, now: float) -> None:
         self._pool.remove_engine(engine)
-        self._handle_engine_change(now)
+        self._record_engine_change(now)
 
     def update_engine(self, engine: EngineHandle, status: EngineStatus, now: float) -> None:
         load = self._pool.get_load(engine)
@@ -110,7 +109,7 @@ class PlasPolicy:
             else:
                 load.apply_spec()
                 load.apply_share(self._parameters.restore_watermark, now)
-                self._handle_engine_change(now)
+                self._record_engine_change(now)
         load.token_share = status.unshared_ratio / (load.spec.cache_tokens - status.output_tokens)
         load.blocked_s, load.output_tokens = status.blocked_s, status.output_tokens
         exclusion = status.excluded_tenants, status.excluded_count
@@ -121,6 +120,7 @@ class PlasPolicy:
             self._contexts.record_eviction(load, owner)
 
     def update_shares(self, engines: Iterable[EngineHandle], now: float) -> None:
+        self._apply_engine_changes(now)
         for load in map(self._pool.get_load, engines):
             previous_count = load.other_call_count + load.other_spare_call_count
             load.apply_share(self._parameters.restore_watermark, now)
@@ -289,8 +289,7 @@ class PlasPolicy:
     def schedule(self, now: float) -> None:
         if now < self._next_schedule_at:
             return
-        if self._pool.added_loads:
-            self._handle_engine_change(now)
+        self._apply_engine_changes(now)
         self._next_schedule_at = now + SCHEDULE_INTERVAL_S
         self._contexts.expire_idle(now)
         self._pool.update_least_loaded()
@@ -351,10 +350,18 @@ class PlasPolicy:
         specs = [load.spec for load in self._pool.loads] or [ASSUMED_SPEC]
         return PromotionCosts(specs, self._limits.context_tokens, self._settings.parameters)
 
-    def _handle_engine_change(self, now: float) -> None:
-        self._pool.apply_changes()
-        self._update_placement(now)
-        self.apply_limits()
+    def _record_engine_change(self, now: float) -> None:
+        self._engine_change_count += 1
+        self._next_schedule_at = now
+        if self._engine_change_count > len(self._pool.loads) // MAX_CHANGE_COST:
+            self._apply_engine_changes(now)
+
+    def _apply_engine_changes(self, now: float) -> None:
+        if self._engine_change_count:
+            self._engine_change_count = 0
+            self._pool.apply_changes()
+            self._update_placement(now)
+            self.apply_limits()
 
     def _update_placement(self, now: float) -> None:
         loads, placement_type = self._pool.loads, Placement

@@ -14,6 +14,8 @@ from plas.protocol.slots import ShardAddress, SlotMap
 
 SEARCH_TICKS = 8
 """A host that has lost all of its shards tries another cell for this many heartbeats."""
+RETURN_TICKS = 5
+"""After an outage of all shards, the others get this many heartbeats to follow the first one."""
 
 logger = logging.getLogger(__name__)
 
@@ -36,6 +38,7 @@ class Attachments:
         """Whether a slot map has had the host's cell. Until then, a resize can still add it."""
         self._search_tick = SEARCH_TICKS * xxh3_64_intdigest(host.encode())
         self._searched_cell: int | None = None
+        self._available_tick_count = 0
 
     def get_group(self, shard: ShardAddress) -> EngineGroup:
         if shard not in self.groups:
@@ -84,11 +87,12 @@ class Attachments:
         stranded = [hosted for hosted in self.engines.values() if hosted.is_stranded()]
         available = [g for g in self.get_used_groups(slot_map).values() if g.is_available]
         available = [group for group in available if group.cell == self._cell] or available
+        self._available_tick_count = self._available_tick_count + 1 if available else 0
         if not stranded:
             self._searched_cell = None
         elif not available:
             self._search_other_cells(slot_map)
-        else:
+        elif self._available_tick_count > RETURN_TICKS:
             for hosted in stranded:
                 group = available[hosted.engine.spec.engine % len(available)]
                 logger.info(

@@ -1,6 +1,7 @@
 """The engines of one model that a shard can use, and the longest context among them."""
 
 from collections.abc import Iterable
+from operator import attrgetter
 from typing import Self
 
 from plas.protocol.balancing import ModelSummary
@@ -15,6 +16,8 @@ SUMMARY_TIMEOUT_S = 5.0
 """Wall seconds for which the balancer's last summary holds. They outlast its replacement."""
 BORROW_TIMEOUT_S = 15.0
 """Wall seconds for which a pool that cannot serve expects to borrow one of the fleet's engines."""
+
+_get_offer = attrgetter("spec.context_tokens", "spec.variants")
 
 
 class RecentMaximum:
@@ -70,8 +73,15 @@ class PoolEngines:
         self._limits = limits
 
     def add_engine(self, engine: EngineHandle, now: float) -> None:
+        is_known = self._has_equal_engine(engine)
         self.usable[engine], self.had_servers = None, engine.spec.is_server
-        self.record_engines(now)  # The engine can fail before the next tick.
+        if not is_known:
+            self.record_engines(now)  # The engine can fail before the next tick.
+
+    def remove_engine(self, engine: EngineHandle, now: float) -> None:
+        del self.usable[engine]
+        if not self._has_equal_engine(engine):
+            self.record_engines(now)
 
     def set_fleet(self, summary: ModelSummary, now: float) -> None:
         self.fleet, self._summarized_at = summary, now
@@ -138,6 +148,10 @@ class PoolEngines:
         own_tokens = self.find_max_context_tokens() if self.usable else 0
         fleet_tokens = self.fleet.context_tokens if self.fleet.has_servers else 0
         self.context_tokens.record_value(max(own_tokens, fleet_tokens), now)
+
+    def _has_equal_engine(self, engine: EngineHandle) -> bool:
+        """Return whether `record_engines`, which visits all engines, would ignore `engine`."""
+        return _get_offer(engine) in map(_get_offer, self.usable)
 
     def _record_variant_contexts(self, lengths: dict[str, int], now: float) -> None:
         contexts = self._variant_contexts

@@ -94,8 +94,7 @@ class ModelPool:
         self.policy.add_engine(engine, now)
 
     def remove_engine(self, engine: EngineHandle, now: float) -> None:
-        del self.engines.usable[engine]
-        self.engines.record_engines(now)
+        self.engines.remove_engine(engine, now)
         self.attempts.transfers.remove_engine(engine)
         self.policy.remove_engine(engine, now)
 

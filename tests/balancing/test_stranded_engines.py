@@ -1,0 +1,30 @@
+"""Where a host attaches the engines whose shards have given no lease."""
+
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from plas.engine.host.attachments import RETURN_TICKS, Attachments
+from plas.protocol.slots import CellEntry, build_initial_map
+
+SLOT_MAP = build_initial_map([CellEntry(2)])
+
+
+@pytest.mark.parametrize(("delay_ticks", "expected_count"), [(2, 0), (RETURN_TICKS + 1, 1)])
+def test_first_shard_after_an_outage_gets_only_the_engines_of_much_later_ones(
+    delay_ticks, expected_count
+):
+    def create_group(shard):
+        return SimpleNamespace(
+            cell=0, shard=shard[1], engines={}, dispatches={}, is_available=False
+        )
+
+    attachments = Attachments("host", 0, create_group)
+    first, second = (attachments.get_group((0, shard)) for shard in range(2))
+    attachments.engines[0] = hosted = Mock(is_stranded=lambda: not second.is_available)
+    hosted.engine.spec.engine = 0
+    for tick in range(100):
+        first.is_available, second.is_available = tick >= 50, tick >= 50 + delay_ticks
+        attachments.tick(SLOT_MAP, True, tick / 4)
+    assert hosted.assign_group.call_count == expected_count
