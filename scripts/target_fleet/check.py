@@ -30,7 +30,8 @@ OUTAGE_S = 60.0
 
 def fetch_file(host: str, name: str) -> bytes:
     url = f"http://{host}:{FILE_PORT}/{name}"
-    return httpx.get(url, trust_env=False, timeout=120).raise_for_status().content
+    timeout = httpx.Timeout(120, connect=5)
+    return httpx.get(url, trust_env=False, timeout=timeout).raise_for_status().content
 
 
 def split_ledgers(layout: Layout, run: Run, directory: Path) -> None:

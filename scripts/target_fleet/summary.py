@@ -3,8 +3,10 @@
 import json
 from collections import Counter, defaultdict
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
 
+import httpx
 import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
@@ -175,12 +177,18 @@ def fetch_worker_files(layout: Layout, name_format: str) -> list[bytes]:
     ]
 
 
+def fetch_samples(layout: Layout) -> dict[str, list[Sample]]:
+    """Omit the machines that do not answer."""
+    samples = {}
+    for host in layout.list_hosts():
+        with suppress(httpx.TransportError):
+            samples[host] = [*map(json.loads, fetch_file(host, SAMPLES_FILE).split(b"\n")[:-1])]
+    return samples
+
+
 def summarize_run(layout: Layout, run: Run, start_s: float, end_s: float) -> Sample:
     """The CPU time and the calls' phases are those between `start_s` and `end_s`."""
-    samples = {
-        host: [json.loads(line) for line in fetch_file(host, SAMPLES_FILE).split(b"\n")[:-1]]
-        for host in layout.list_hosts()
-    }
+    samples = fetch_samples(layout)
     files = fetch_worker_files(layout, f"load-{run.name}-{{}}.msgpack")
     results = [msgspec.msgpack.decode(data, type=WorkerResult) for data in files]
     calls_by_worker = [
@@ -220,6 +228,7 @@ def summarize_run(layout: Layout, run: Run, start_s: float, end_s: float) -> Sam
         "failed_programs": sum(len(result.program_errors) for result in results),
         "program_errors": [error for result in results for error in result.program_errors][:5],
         "request_errors": sum((Counter(result.error_counts) for result in results), Counter()),
+        "unreachable_machines": [host for host in layout.list_hosts() if host not in samples],
         "exited_processes": [name for sample in last_samples for name in sample["exited"]],
         "short_slowdown": summarize_slowdowns(programs),
         "slowest_short_programs": summarize_slow_programs(results, calls_by_worker),
