@@ -231,6 +231,16 @@ def summarize_run(layout: Layout, run: Run, start_s: float, end_s: float) -> Sam
         "unreachable_machines": [host for host in layout.list_hosts() if host not in samples],
         "exited_processes": [name for sample in last_samples for name in sample["exited"]],
         "short_slowdown": summarize_slowdowns(programs),
+        "short_slowdown_by_client": {
+            host: summarize_slowdowns(
+                [
+                    p
+                    for r in results[index :: len(layout.clients)]
+                    for p in r.short_programs.values()
+                ]
+            )
+            for index, host in enumerate(layout.clients)
+        },
         "slowest_short_programs": summarize_slow_programs(results, calls_by_worker),
         "stall_s_p50_p99_p999_max": list_quantiles(stalls_s, (0.5, 0.99, 0.999, 1)),
         "calls_stalled_over_limit": int(np.sum(stalls_s > STALL_LIMIT_S)),
