@@ -13,7 +13,6 @@ from plas.gateway.identifiers import check_id
 from plas.gateway.large_bodies import LargeBodyPacer
 from plas.gateway.multiplex import MultiplexedExchange
 from plas.gateway.native_bodies import (
-    CallRequest,
     ResultsResponse,
     build_call_response,
     build_program_response,
@@ -37,7 +36,6 @@ MAX_PAGE_SIZE = 1000
 _NativeRequest = calls.GetCall | calls.GetResults | calls.GetProgram | calls.ChangeRequest
 _ProgramRequestType = type[calls.GetProgram | calls.FinishProgram | calls.DeleteProgram]
 
-_request_decoder = msgspec.json.Decoder(CallRequest)
 _encoder = msgspec.json.Encoder()
 
 
