@@ -5,8 +5,9 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
 from plas.admin.resize import Coordinator, ShardUnavailableError
+from plas.gateway.errors import UNAVAILABLE_RETRY_AFTER_S
 from plas.gateway.http.exchange import HttpError
-from plas.gateway.owners import UNAVAILABLE_RETRY_AFTER_S, Owners
+from plas.gateway.owners import Owners
 from plas.protocol.calls import AnyReply
 from plas.protocol.slots import SlotMap
 from plas.protocol.wire import ShardRequest

@@ -1,4 +1,4 @@
-"""The HTTP form of schedulers' errors and of invalid bodies."""
+"""The HTTP form of schedulers' errors, of unavailable shards and of invalid bodies."""
 
 from codecs import BOM_UTF8, BOM_UTF16_BE, BOM_UTF16_LE
 from typing import TypeVar
@@ -11,6 +11,7 @@ from plas.protocol.calls import Error
 T = TypeVar("T")
 
 MIN_RETRY_AFTER_S = 0.001
+UNAVAILABLE_RETRY_AFTER_S = 0.5
 MAX_MESSAGE_LENGTH = 500
 
 _STATUSES = {
@@ -42,6 +43,28 @@ def convert_error(error: Error, time_scale: float) -> HttpError:
         max(error.retry_after_s / time_scale, MIN_RETRY_AFTER_S) if status in (429, 503) else 0
     )
     return HttpError(status, error.code, error.message, retry_after_s)
+
+
+def build_unavailable_error(code: str, message: str) -> HttpError:
+    return HttpError(503, code, message, UNAVAILABLE_RETRY_AFTER_S)
+
+
+def build_removed_error(shard: int) -> HttpError:
+    return build_unavailable_error("outcome_unknown", f"shard {shard} is not in the slot map")
+
+
+def build_restore_error() -> HttpError:
+    return build_unavailable_error(
+        "outcome_unknown",
+        "the fleet no longer has the admitted call, as after a restore; resubmit the same request",
+    )
+
+
+def build_timeout_error(shard: int, timeout_s: float) -> HttpError:
+    return build_unavailable_error(
+        "outcome_unknown",
+        f"no owner of shard {shard} answered within {timeout_s:g} s; resubmit the same request",
+    )
 
 
 def build_request_error(message: str) -> HttpError:

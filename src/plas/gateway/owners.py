@@ -14,7 +14,13 @@ from msgspec.structs import replace
 
 from plas.gateway.admission_waits import AdmissionWaits
 from plas.gateway.cells import CellLinks
-from plas.gateway.errors import convert_error
+from plas.gateway.errors import (
+    build_removed_error,
+    build_restore_error,
+    build_timeout_error,
+    build_unavailable_error,
+    convert_error,
+)
 from plas.gateway.http.exchange import HttpError, convert_exception
 from plas.gateway.moves import move_program
 from plas.gateway.pending import FutureOperation, Operation, Resubmitter, ShardQueue, Usage
@@ -29,7 +35,6 @@ from plas.protocol.slots import ShardAddress, SlotMap, SlotMapCache
 from plas.protocol.wire import PeerRole, ShardRequest
 from plas.runtime.config import ClusterConfig
 
-UNAVAILABLE_RETRY_AFTER_S = 0.5
 REDIRECT_DELAY_S = 0.02
 """The pause before a resend while this gateway and a shard have different slot maps."""
 CLOCK_RESOLUTION_S = 0.002
@@ -152,14 +157,14 @@ class Owners:
     ) -> AnyReply:
         """Return the reply to a request that does not wait. Raises `HttpError`."""
         if not self.slot_map.has_shard((cell, request.shard)):
-            raise _build_removed_error(request.shard)
+            raise build_removed_error(request.shard)
         operation = FutureOperation(self._loop.create_future())
         self.start(operation, cell, request, buffered_bytes=buffered_bytes)
         try:
             async with asyncio.timeout(timeout_s):
                 return await operation.future
         except TimeoutError:
-            raise _build_timeout_error(request.shard, timeout_s) from None
+            raise build_timeout_error(request.shard, timeout_s) from None
         finally:
             self.cancel(operation)
 
@@ -185,7 +190,7 @@ class Owners:
         total_bytes = self.buffered_bytes + body_bytes + max(cell_bytes, tenant_bytes)
         settings = self.settings
         if request_count > settings.pending_request_count or total_bytes > settings.buffered_bytes:
-            raise _build_unavailable_error(
+            raise build_unavailable_error(
                 "gateway_overloaded",
                 f"the gateway is at its limit of {settings.pending_request_count} pending requests "
                 f"or {settings.buffered_bytes} buffered bytes",
@@ -287,7 +292,7 @@ class Owners:
             if isinstance(operation.request, Request):
                 self._reroute(operation)
             else:
-                self.fail(operation, _build_removed_error(operation.request.shard))
+                self.fail(operation, build_removed_error(operation.request.shard))
         self.cells.close_removed_links()
         self.on_slot_map_change()
 
@@ -381,7 +386,7 @@ class Owners:
         timeout_s = self.settings.outcome_timeout_s
         deadline = (operation.unconfirmed_since or now) + timeout_s
         if now >= deadline:
-            self.fail(operation, _build_timeout_error(operation.request.shard, timeout_s))
+            self.fail(operation, build_timeout_error(operation.request.shard, timeout_s))
         else:
             delay_s = min(deadline, operation.wait_deadline) - now + CLOCK_RESOLUTION_S
             operation.timer_slot = self._timers.add(operation, delay_s)
@@ -474,9 +479,9 @@ class Owners:
         if error.code == "not_owner":  # The next owner's announcement triggers the resend.
             operation.unconfirmed_since = operation.unconfirmed_since or self._loop.time()
         elif error.code == "scheduler_overloaded":
-            self.fail(operation, _build_unavailable_error(error.code, error.message))
+            self.fail(operation, build_unavailable_error(error.code, error.message))
         elif operation.is_admitted and error.code in ("program_not_found", "call_not_found"):
-            self.fail(operation, _build_restore_error())
+            self.fail(operation, build_restore_error())
         elif error.code == "forwarded" or (
             error.code == "program_not_found" and operation.fallback_id
         ):
@@ -520,25 +525,3 @@ def _needs_fence(request: Request | ShardRequest) -> bool:
 def _build_owner_error() -> HttpError:
     message = "the program has a new owner; resubmit the same request"
     return HttpError(503, "owner_changed", message, REDIRECT_DELAY_S)
-
-
-def _build_unavailable_error(code: str, message: str) -> HttpError:
-    return HttpError(503, code, message, UNAVAILABLE_RETRY_AFTER_S)
-
-
-def _build_removed_error(shard: int) -> HttpError:
-    return _build_unavailable_error("outcome_unknown", f"shard {shard} is not in the slot map")
-
-
-def _build_restore_error() -> HttpError:
-    return _build_unavailable_error(
-        "outcome_unknown",
-        "the fleet no longer has the admitted call, as after a restore; resubmit the same request",
-    )
-
-
-def _build_timeout_error(shard: int, timeout_s: float) -> HttpError:
-    return _build_unavailable_error(
-        "outcome_unknown",
-        f"no owner of shard {shard} answered within {timeout_s:g} s; resubmit the same request",
-    )

@@ -19,6 +19,7 @@ from plas.gateway.compatible import (
 )
 from plas.gateway.compatible.errors import send_api_error
 from plas.gateway.context import HEALTH_PATH, Gateway
+from plas.gateway.errors import build_unavailable_error
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.http.router import Router
 from plas.gateway.http.stalls import StallDetector
@@ -28,7 +29,6 @@ from plas.gateway.multiplex import open_channel
 from plas.gateway.native import NativeApi
 from plas.gateway.openapi import build_openapi_document
 from plas.gateway.operations.routes import add_operations_routes
-from plas.gateway.owners import UNAVAILABLE_RETRY_AFTER_S
 from plas.gateway.submission.compatible import submit_request
 from plas.protocol.multiplex import MULTIPLEX_PATH
 from plas.runtime.config import ClusterConfig
@@ -129,7 +129,7 @@ async def serve(
         for task in (*tasks, pacing):
             task.cancel()
         await asyncio.wait((*tasks, pacing))
-        error = HttpError(503, "gateway_stopping", STOP_MESSAGE, UNAVAILABLE_RETRY_AFTER_S)
+        error = build_unavailable_error("gateway_stopping", STOP_MESSAGE)
         for operation in list(gateway.owners.cells.iterate_operations()):
             gateway.owners.fail(operation, error)  # A stream must not just break off.
         await gateway.server.drain(ERROR_FLUSH_TIMEOUT_S)
@@ -159,7 +159,7 @@ async def _drain(gateway: Gateway, drain_requested: asyncio.Event) -> None:
                 if elapsed_s >= timeout_s or not operation.has_started_response():
                     owners.fail(
                         operation,
-                        HttpError(503, "gateway_stopping", STOP_MESSAGE, UNAVAILABLE_RETRY_AFTER_S),
+                        build_unavailable_error("gateway_stopping", STOP_MESSAGE),
                     )
         await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
     await gateway.server.drain(FLUSH_TIMEOUT_S)

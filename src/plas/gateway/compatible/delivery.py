@@ -15,8 +15,8 @@ import msgspec
 
 from plas.gateway.compatible.rendering import DeltaTemplate, Renderer
 from plas.gateway.context import Gateway
+from plas.gateway.errors import build_unavailable_error
 from plas.gateway.http.exchange import FETCH_TIMEOUT_S, Exchange, HttpError
-from plas.gateway.owners import UNAVAILABLE_RETRY_AFTER_S
 from plas.gateway.pending import Operation
 from plas.gateway.tracing import record_call
 from plas.protocol import calls
@@ -90,7 +90,7 @@ class Completion(Operation):
             self._deliver_result(call)
         elif call.error in _OUTAGE_CAUSES and self._has_generated_id:
             message = f"call {call.call_id!r} was cancelled during an outage; repeat the request"
-            self.handle_error(HttpError(503, "call_cancelled", message, UNAVAILABLE_RETRY_AFTER_S))
+            self.handle_error(build_unavailable_error("call_cancelled", message))
         else:
             self.handle_error(build_call_error(call))
 
