@@ -11,6 +11,8 @@ from plas.gateway.moves import move_program
 from plas.protocol import calls
 from plas.protocol.moves import MoveNeeded, Redirect, ResizeRequest
 from plas.protocol.slots import SlotMap, SlotMapCache
+from plas.protocol.statistics import GetStats
+from plas.protocol.usage import GetUsage
 from plas.protocol.wire import Announcement
 from plas.runtime.config import ConfigError
 from plas.scheduler.core.slot_guard import SlotGuard
@@ -74,9 +76,9 @@ class ResizingScheduler(SchedulerNode):
         peer = self.cluster.peers.index(source)
         if isinstance(message, SlotMap):
             self.exchange_slot_map(message)
-        elif self.shard is not None and isinstance(message, calls.GetStats):
+        elif self.shard is not None and isinstance(message, GetStats):
             self.network.send(self, source, build_stats(self.shard, message, self.read_clock()))
-        elif self.shard is not None and isinstance(message, calls.GetUsage):
+        elif self.shard is not None and isinstance(message, GetUsage):
             self.shard.handle_usage_request(peer, message, self.read_clock())
             self.flush()
         elif self.shard is not None and isinstance(message, ResizeRequest):

@@ -5,7 +5,8 @@ import signal
 
 from plas.bench.chaos.nodes import wait_until
 from plas.protocol import rpc
-from plas.protocol.calls import Error, GetCall, GetProgram, GetResults, Reply
+from plas.protocol.base import Reply
+from plas.protocol.calls import Error, GetCall, GetProgram, GetResults
 from plas.protocol.wire import Announcement, FromScheduler, Ping
 from plas.runtime.config import load_config
 from plas.runtime.security import build_credentials

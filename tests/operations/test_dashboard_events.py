@@ -2,8 +2,7 @@
 
 from plas.gateway.operations.events import CellObserver
 from plas.gateway.operations.shard_states import ObservedShard, summarize_shards
-from plas.protocol.calls import ShardStats
-from plas.protocol.statistics import HostStats, ShardLoad
+from plas.protocol.statistics import HostStats, ShardLoad, ShardStats
 
 
 def observe_hosts(*hosts, missing_engine_counts=None):

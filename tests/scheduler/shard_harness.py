@@ -18,6 +18,8 @@ from plas.protocol.engines import (
 )
 from plas.protocol.segments import build_segment, pack_segment
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S, Limits, PolicySettings
+from plas.protocol.statistics import GetStats
+from plas.protocol.usage import GetUsage
 from plas.scheduler.server.stats_reply import build_stats
 from plas.scheduler.shard import Shard
 from plas.scheduler.validation import validate_state
@@ -181,7 +183,7 @@ class Harness:
         request = calls.Unsubscribe(request_id, 0, "t", self.program_id)
         self.shard.handle_request(GATEWAY_PEER, request, self.now)
 
-    def get_usage_records(self, request_type=calls.GetUsage, *fields):
+    def get_usage_records(self, request_type=GetUsage, *fields):
         request = request_type(next(self._request_ids), 0, *fields)
         self.shard.handle_usage_request(GATEWAY_PEER, request, self.now)
         self.commit()
@@ -197,4 +199,4 @@ class Harness:
         return self.send(calls.GetProgram)[0].service_us
 
     def get_stats(self):
-        return build_stats(self.shard, calls.GetStats(0, 0), self.now)
+        return build_stats(self.shard, GetStats(0, 0), self.now)

@@ -9,6 +9,7 @@ from plas.protocol import calls
 from plas.protocol.engines import Dispatch, Sampling
 from plas.protocol.routing import build_program_key
 from plas.protocol.segments import pack_segment
+from plas.protocol.usage import GetUsage
 from plas.scheduler.core import lookups
 from plas.scheduler.validation import validate_state
 from plas.store.interface import ProgramStatus
@@ -111,7 +112,7 @@ def test_lookup_is_discarded_if_a_resize_imports_its_program(harness, is_committ
     result = look_up_keys(harness)
     commits = harness.shard._commits
     commits.get_moved_rows().programs[build_program_key("t", "p")] = ProgramStatus.DELETED, b""
-    harness.shard.handle_usage_request(GATEWAY_PEER, calls.GetUsage(-2, 0), harness.now)
+    harness.shard.handle_usage_request(GATEWAY_PEER, GetUsage(-2, 0), harness.now)
     if is_committed:
         harness.commit()
     harness.shard.complete_lookup(*result, harness.now)

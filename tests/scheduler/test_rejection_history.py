@@ -10,9 +10,13 @@ from msgspec.structs import replace
 from plas.gateway.operations import rejections
 from plas.gateway.operations.rejections import RejectionHistory
 from plas.gateway.operations.shard_states import ObservedShard
-from plas.protocol.calls import ShardStats
 from plas.protocol.slots import CellEntry, Resize, build_initial_map
-from plas.protocol.statistics import MAX_TRACKED_TENANTS, REJECTION_WINDOW_S, TenantRejections
+from plas.protocol.statistics import (
+    MAX_TRACKED_TENANTS,
+    REJECTION_WINDOW_S,
+    ShardStats,
+    TenantRejections,
+)
 from plas.scheduler.core import statistics
 from tests.scheduler.test_statistics import read_stats, reject_program
 

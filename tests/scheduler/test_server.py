@@ -8,9 +8,11 @@ import pytest
 
 from plas.deploy.policies import create_policy
 from plas.protocol import calls
+from plas.protocol.base import Reply
 from plas.protocol.engines import Previews, ReportFrame, Sampling
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits, TenantSettings
+from plas.protocol.usage import GetUsage
 from plas.runtime.config import CellSettings, ClusterConfig
 from plas.scheduler.server import driver as server_module
 from plas.scheduler.server.driver import MIN_PREVIEWS_PER_GATEWAY, SchedulerServer
@@ -52,7 +54,7 @@ class RecordingConnection:
         self.is_closed_by_peer = False
 
     def send(self, message):
-        if isinstance(message, calls.Reply):
+        if isinstance(message, Reply):
             self.error_codes[message.request_id] = getattr(message, "code", None)
 
     def flush(self):
@@ -121,7 +123,7 @@ def test_reply_waits_for_all_earlier_commits_in_flight(store):
         store.commit = commit
         server, connection, _ = start_server(store)
         for request_id in range(2):
-            server.receive_messages(connection, [calls.GetUsage(request_id, 0)])
+            server.receive_messages(connection, [GetUsage(request_id, 0)])
             await wait_until(lambda count=request_id: len(commit_ends) > count)
         commit_ends[1].set()
         await asyncio.sleep(0.05)
@@ -140,7 +142,7 @@ def test_exception_in_a_shard_stops_the_scheduler_before_another_commit(store, m
         shard = server.shards[0]
 
         def apply_half_of_a_change(*_arguments):
-            shard.handle_usage_request(0, calls.GetUsage(0, 0), 0.0)
+            shard.handle_usage_request(0, GetUsage(0, 0), 0.0)
             raise ZeroDivisionError
 
         setattr(shard, method_name, apply_half_of_a_change)

@@ -5,6 +5,7 @@ import pytest
 from plas.protocol import calls
 from plas.protocol.moves import PurgeStalePrograms
 from plas.protocol.slots import CellEntry, build_initial_map
+from plas.protocol.usage import GetUsage
 from plas.store.interface import ProgramStatus
 from tests.scheduler.guarded_shard import fail_over_with_map
 from tests.scheduler.shard_harness import GATEWAY_PEER
@@ -51,7 +52,7 @@ def test_expiry_that_overlaps_the_purge_leaves_no_tombstone(harness):
     shard.expire_programs(retention_s=-1)
     expired_rows = start_batch(harness)
     shard.complete_batch(stale_rows, now)
-    shard.handle_usage_request(GATEWAY_PEER, calls.GetUsage(-1, 0), now)  # It needs a commit.
+    shard.handle_usage_request(GATEWAY_PEER, GetUsage(-1, 0), now)  # It needs a commit.
     reads_after_drop = start_batch(harness)
     shard.complete_batch(expired_rows, now)
     shard.complete_batch(reads_after_drop, now)

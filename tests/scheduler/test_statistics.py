@@ -5,13 +5,14 @@ import pytest
 from plas.gateway.operations.shard_states import compute_utilization
 from plas.protocol import calls
 from plas.protocol.routing import build_program_key
+from plas.protocol.statistics import GetStats
 from plas.scheduler.server.stats_reply import build_stats
 from plas.scheduler.state import program_rows
 from plas.scheduler.state.entities import Program
 
 
 def read_stats(harness, **fields):
-    request = calls.GetStats(0, 0, include_activity=True, **fields)
+    request = GetStats(0, 0, include_activity=True, **fields)
     return build_stats(harness.shard, request, harness.now)
 
 

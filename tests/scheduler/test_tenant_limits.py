@@ -8,6 +8,7 @@ from plas.deploy.policies import POLICY_NAMES
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch
 from plas.protocol.settings import TenantSettings
+from plas.protocol.usage import MergeUsage
 from tests.scheduler.shard_harness import Harness, build_finished
 
 PROGRAM_NUMBERS = count()
@@ -108,7 +109,7 @@ def test_excess_of_a_removed_shard_passes_to_its_successor_once(token_count, exp
     record.origin += 1
     harness = build_limited_harness(5000)
     for _ in range(2):
-        harness.get_usage_records(calls.MergeUsage, [record])
+        harness.get_usage_records(MergeUsage, [record])
         harness.restart()
         set_limits(harness, tokens_per_minute=6000)
     assert start_program(harness) == expected_s

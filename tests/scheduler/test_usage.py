@@ -6,7 +6,7 @@ import pytest
 
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch, Progress, ReportFrame
-from plas.protocol.usage import TenantUsage, UsageRecord, sum_usage
+from plas.protocol.usage import MergeUsage, TenantUsage, UsageRecord, sum_usage
 from tests.scheduler.shard_harness import build_finished
 from tests.scheduler.test_log import SMALL_LIMITS
 
@@ -53,7 +53,7 @@ def test_merged_totals_count_once_and_are_durable(build_harness):
     latest = [UsageRecord(7, "t", TenantUsage(5, 50, 5, 5, 500), "former")]
     earlier = [UsageRecord(7, "t", TenantUsage(4, 40, 4, 4, 400), "former")]
     for records in (latest, earlier, latest):
-        harness.get_usage_records(calls.MergeUsage, records)
+        harness.get_usage_records(MergeUsage, records)
     harness.advance(8, harness.host)
     harness.restart()
     assert sum_usage(harness.get_usage_records() + latest) == {"t": TenantUsage(6, 150, 5, 6, 1500)}

@@ -5,8 +5,14 @@ from collections import Counter
 
 import pytest
 
-from plas.protocol import calls
-from plas.protocol.usage import DAY_S, STORED_DAY_COUNT, TenantUsage, UsageRecord
+from plas.protocol.usage import (
+    DAY_S,
+    STORED_DAY_COUNT,
+    GetUsageHistory,
+    MergeUsage,
+    TenantUsage,
+    UsageRecord,
+)
 from tests.scheduler.test_log import SMALL_LIMITS
 
 
@@ -24,7 +30,7 @@ def run_call(harness, program_id, token_count):
 
 def get_tokens_by_day(harness):
     token_counts = Counter()
-    for record in harness.get_usage_records(calls.GetUsageHistory):
+    for record in harness.get_usage_records(GetUsageHistory):
         for day, usage in record.list_days():
             token_counts[day] += usage.prompt_tokens
     return token_counts
@@ -58,14 +64,14 @@ def test_history_is_bounded_and_absent_from_a_calls_commits(harness):
         set_day(harness, day)
         run_call(harness, f"p{day}", 10)
     assert list(get_tokens_by_day(harness)) == list(range(20_149 - STORED_DAY_COUNT, 20_150))
-    [record] = harness.get_usage_records(calls.GetUsageHistory)
+    [record] = harness.get_usage_records(GetUsageHistory)
     assert record.usage.prompt_tokens == 1500
     harness.advance(5, harness.host)
     batches = harness.record_batches()
     run_call(harness, "last", 10)
     assert not any(record.history in batch.record for batch in batches)
     assert not harness.get_usage_records()[0].history
-    assert harness.get_usage_records(calls.GetUsageHistory, "other") == []
+    assert harness.get_usage_records(GetUsageHistory, "other") == []
 
 
 def test_merge_keeps_the_days_of_the_latest_version(harness):
@@ -77,6 +83,6 @@ def test_merge_keeps_the_days_of_the_latest_version(harness):
             record.usage.prompt_tokens += 5
         versions.append(record)
     for record in (versions[1], versions[0], versions[1]):
-        harness.get_usage_records(calls.MergeUsage, [record])
+        harness.get_usage_records(MergeUsage, [record])
     harness.restart()
     assert get_tokens_by_day(harness) == {20_000: 5, 20_001: 5}

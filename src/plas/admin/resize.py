@@ -14,14 +14,7 @@ from typing import Protocol, TypeVar
 from msgspec.structs import replace
 
 from plas.gateway.moves import move_program
-from plas.protocol.calls import (
-    AnyReply,
-    GetStats,
-    GetUsageHistory,
-    MergeUsage,
-    ShardStats,
-    ShardUsage,
-)
+from plas.protocol.calls import AnyReply
 from plas.protocol.engines import EngineSpec
 from plas.protocol.moves import (
     ListPrograms,
@@ -40,6 +33,8 @@ from plas.protocol.slots import (
     list_shards,
     plan_assignment,
 )
+from plas.protocol.statistics import GetStats, ShardStats
+from plas.protocol.usage import GetUsageHistory, MergeUsage, ShardUsage
 from plas.protocol.wire import ShardRequest
 from plas.runtime.config import ConfigError
 

@@ -21,12 +21,11 @@ from plas.cli.gateway_options import add_gateway_arguments, connect_to_gateway
 from plas.cli.options import parse_output_path, parse_positive_float
 from plas.gateway.operations.recording import RECORDING_PATH, RecordingRequest, RecordingResponse
 from plas.launcher.cluster import watch_for_stop
-from plas.protocol.calls import ShardStats
 from plas.protocol.cost_model import HOST_TIER_PRESETS, CostModel
 from plas.protocol.engines import EngineSpec
 from plas.protocol.settings import Limits
 from plas.protocol.slots import ShardAddress
-from plas.protocol.statistics import RecordedCall
+from plas.protocol.statistics import RecordedCall, ShardStats
 from plas.runtime.config import ConfigError
 
 POLL_INTERVAL_S = 1.0

@@ -11,21 +11,14 @@ from typing import Literal
 
 import msgspec
 
-from plas.protocol.base import Message
+from plas.protocol.base import Message, Reply
 from plas.protocol.engines import TEXT_CHANNEL, Sampling
 from plas.protocol.moves import ResizeReply
 from plas.protocol.multiplex import ConnectionId
 from plas.protocol.statistics import (
-    EngineStats,
-    Histograms,
-    ProgramQuery,
-    ProgramRankings,
-    RecordedCalls,
-    RejectionCursor,
-    ShardActivity,
-    ShardLoad,
+    ShardStats,
 )
-from plas.protocol.usage import UsageRecord
+from plas.protocol.usage import ShardUsage
 
 PromptKey = int | bytes
 """An opaque key of a whole prompt. 0 means none."""
@@ -280,42 +273,6 @@ class CountTokens(Request):
     """This field and the previous one are those of `Submit`."""
 
 
-class GetStats(Message):
-    """Ask for a `ShardStats`."""
-
-    request_id: int
-    shard: int
-    include_engines: bool = False
-    include_activity: bool = False
-    prompt_tokens: int | None = None
-    """The prompt size for which `worst_case_bound_s` holds. None means the context limit."""
-    recording_offset: int | None = None
-    """If set, the shard records completed calls, and returns those from this offset on."""
-    rejection_cursor: RejectionCursor | None = None
-    """If set, the reply has the rejections from this position on."""
-    program_query: ProgramQuery | None = None
-
-
-class GetUsage(Message):
-    """Ask for a `ShardUsage`."""
-
-    request_id: int
-    shard: int
-
-
-class GetUsageHistory(GetUsage):
-    """Ask for the records with their `history`, which other requests omit."""
-
-    tenant: str | None = None
-    """None stands for all tenants."""
-
-
-class MergeUsage(GetUsage):
-    """Store the totals of a removed shard, and reply with a `ShardUsage` that includes them."""
-
-    records: list[UsageRecord]
-
-
 class Timing(msgspec.Struct, array_like=True, gc=False):
     """Where a call spent its time, in model seconds (wall seconds times the time scale)."""
 
@@ -387,10 +344,6 @@ class CallHashes(msgspec.Struct, array_like=True, gc=False):
     last_segment: bytes
     duplicates: "tuple[CallHashes, ...]" = ()
     """The program's calls with the same ID in other models, from release 0.3.0 or 0.4.0."""
-
-
-class Reply(Message):
-    request_id: int
 
 
 class CallState(Reply):
@@ -498,70 +451,6 @@ class Error(Reply):
     """The program to resend to. With `program_finished`, the session's last one if it has ended."""
     stored_call: CallHashes | None = None
     """For the code `call_id_reused`. The gateway can still find that the request repeats it."""
-
-
-class ShardStats(Reply):
-    shard: int
-    epoch: int
-    owner: str
-    engine_count: int
-    """Engines that can serve now."""
-    live_program_count: int
-    waiting_call_count: int
-    running_call_count: int
-    waiter_count: int
-    worst_case_bound_s: float
-    counters: dict[str, int]
-    """Totals since this owner acquired the shard. The keys are the fields of `Counters`."""
-    engines: list[EngineStats] = []
-    load: ShardLoad = msgspec.field(default_factory=ShardLoad)
-    histograms: Histograms | None = None
-    activity: ShardActivity | None = None
-    recorded_calls: RecordedCalls | None = None
-    model: str = ""
-    """The only model that these statistics cover, or empty if they cover several or none."""
-    context_tokens: int = 0
-    """The longest context that an engine of the shard and `Limits.context_tokens` allow."""
-    variants: list[str] = []
-    """The further names that the fleet's servers of `model` list."""
-    pools: list["ShardStats"] = []
-    """If the shard serves several models, the same statistics for each of them.
-
-    Calls and engines count in their own model, and a program in that of its first call.
-    """
-    programs: ProgramRankings | None = None
-    """The answer to `GetStats.program_query`. The items of `pools` have none."""
-
-    def list_pools(self) -> list["ShardStats"]:
-        """Return the statistics of each model that the shard serves."""
-        return self.pools or [self]
-
-
-class ShardUsage(Reply):
-    records: list[UsageRecord]
-    """`sum_usage` computes the fleet's totals from the records of all shards."""
-
-
-class Counters(msgspec.Struct, gc=False):
-    programs_admitted: int = 0
-    programs_rejected: int = 0
-    calls_admitted: int = 0
-    calls_completed: int = 0
-    calls_cancelled: int = 0
-    calls_failed: int = 0
-    calls_promoted: int = 0
-    attempts_started: int = 0
-    attempts_adopted: int = 0
-    attempts_lost: int = 0
-    prompt_tokens: int = 0
-    cached_tokens: int = 0
-    prefill_tokens: int = 0
-    decode_tokens: int = 0
-    service_us: int = 0
-    commits: int = 0
-    batch_programs_admitted: int = 0
-    batch_calls_completed: int = 0
-    batch_service_us: int = 0
 
 
 ProgramRequest = (

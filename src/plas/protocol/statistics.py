@@ -12,6 +12,7 @@ from typing import Any, Literal, Self, TypeVar
 
 import msgspec
 
+from plas.protocol.base import Message, Reply
 from plas.protocol.engines import EngineSpec, EngineStatus
 from plas.protocol.tiers import TierKind, TierTotals
 
@@ -365,3 +366,78 @@ class RecordedCalls(msgspec.Struct, gc=False):
     """The offset to request next. Offsets count the calls that one owner has completed."""
     dropped_call_count: int
     """Calls after the requested offset that no longer are in the shard's buffer."""
+
+
+class GetStats(Message):
+    """Ask for a `ShardStats`."""
+
+    request_id: int
+    shard: int
+    include_engines: bool = False
+    include_activity: bool = False
+    prompt_tokens: int | None = None
+    """The prompt size for which `worst_case_bound_s` holds. None means the context limit."""
+    recording_offset: int | None = None
+    """If set, the shard records completed calls, and returns those from this offset on."""
+    rejection_cursor: RejectionCursor | None = None
+    """If set, the reply has the rejections from this position on."""
+    program_query: ProgramQuery | None = None
+
+
+class ShardStats(Reply):
+    shard: int
+    epoch: int
+    owner: str
+    engine_count: int
+    """Engines that can serve now."""
+    live_program_count: int
+    waiting_call_count: int
+    running_call_count: int
+    waiter_count: int
+    worst_case_bound_s: float
+    counters: dict[str, int]
+    """Totals since this owner acquired the shard. The keys are the fields of `Counters`."""
+    engines: list[EngineStats] = []
+    load: ShardLoad = msgspec.field(default_factory=ShardLoad)
+    histograms: Histograms | None = None
+    activity: ShardActivity | None = None
+    recorded_calls: RecordedCalls | None = None
+    model: str = ""
+    """The only model that these statistics cover, or empty if they cover several or none."""
+    context_tokens: int = 0
+    """The longest context that an engine of the shard and `Limits.context_tokens` allow."""
+    variants: list[str] = []
+    """The further names that the fleet's servers of `model` list."""
+    pools: list["ShardStats"] = []
+    """If the shard serves several models, the same statistics for each of them.
+
+    Calls and engines count in their own model, and a program in that of its first call.
+    """
+    programs: ProgramRankings | None = None
+    """The answer to `GetStats.program_query`. The items of `pools` have none."""
+
+    def list_pools(self) -> list["ShardStats"]:
+        """Return the statistics of each model that the shard serves."""
+        return self.pools or [self]
+
+
+class Counters(msgspec.Struct, gc=False):
+    programs_admitted: int = 0
+    programs_rejected: int = 0
+    calls_admitted: int = 0
+    calls_completed: int = 0
+    calls_cancelled: int = 0
+    calls_failed: int = 0
+    calls_promoted: int = 0
+    attempts_started: int = 0
+    attempts_adopted: int = 0
+    attempts_lost: int = 0
+    prompt_tokens: int = 0
+    cached_tokens: int = 0
+    prefill_tokens: int = 0
+    decode_tokens: int = 0
+    service_us: int = 0
+    commits: int = 0
+    batch_programs_admitted: int = 0
+    batch_calls_completed: int = 0
+    batch_service_us: int = 0

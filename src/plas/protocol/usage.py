@@ -1,10 +1,12 @@
-"""Durable totals of the work that each tenant has received."""
+"""Durable totals of the work that each tenant has received, and the messages that carry them."""
 
 from collections.abc import Iterable
 from operator import sub
 
 import msgspec
 from msgspec.structs import astuple
+
+from plas.protocol.base import Message, Reply
 
 DAY_S = 86_400
 REPORTED_DAY_COUNT = 92
@@ -96,3 +98,28 @@ def sum_usage(records: Iterable[UsageRecord]) -> dict[str, TenantUsage]:
     for record in remove_duplicates(records):
         by_tenant.setdefault(record.tenant, []).append(record.usage)
     return {tenant: add_totals(totals) for tenant, totals in by_tenant.items()}
+
+
+class GetUsage(Message):
+    """Ask for a `ShardUsage`."""
+
+    request_id: int
+    shard: int
+
+
+class GetUsageHistory(GetUsage):
+    """Ask for the records with their `history`, which other requests omit."""
+
+    tenant: str | None = None
+    """None stands for all tenants."""
+
+
+class MergeUsage(GetUsage):
+    """Store the totals of a removed shard, and reply with a `ShardUsage` that includes them."""
+
+    records: list[UsageRecord]
+
+
+class ShardUsage(Reply):
+    records: list[UsageRecord]
+    """`sum_usage` computes the fleet's totals from the records of all shards."""

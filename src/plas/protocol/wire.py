@@ -6,17 +6,12 @@ import msgspec
 
 from plas.protocol.balancing import BalancerReply, LoadReport
 from plas.protocol.base import Message
-from plas.protocol.calls import (
-    AnyReply,
-    GetStats,
-    GetUsage,
-    GetUsageHistory,
-    MergeUsage,
-    ProgramRequest,
-)
+from plas.protocol.calls import AnyReply, ProgramRequest
 from plas.protocol.engines import CommandFrame, Hello, ReportFrame
 from plas.protocol.moves import ResizeRequest
 from plas.protocol.slots import SlotMap
+from plas.protocol.statistics import GetStats
+from plas.protocol.usage import GetUsage, GetUsageHistory, MergeUsage
 
 PeerRole = Literal["gateway", "engine_host", "remote", "scheduler"]
 """A `remote` peer is a gateway of another cell, or a command. A `scheduler` sends `LoadReport`."""

@@ -10,12 +10,8 @@ from plas.protocol.call_keys import build_migrated_keys, hash_id
 from plas.protocol.calls import (
     ABANDONED_CAUSE,
     PROMPT_LOST_CAUSE,
-    Counters,
     CountTokens,
-    GetUsage,
-    MergeUsage,
     ProgramRequest,
-    ShardUsage,
     Submit,
     SupplyPrompt,
 )
@@ -26,6 +22,8 @@ from plas.protocol.moves import (
     ResizeRequest,
 )
 from plas.protocol.settings import Limits, PolicySettings, TenantSettings
+from plas.protocol.statistics import Counters
+from plas.protocol.usage import GetUsage, MergeUsage, ShardUsage
 from plas.scheduler.core.admission import Admission
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.call_index import CallIndex

@@ -8,8 +8,8 @@ from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import check_id
 from plas.gateway.operations.collection import collect_stats
-from plas.protocol.calls import GetStats
 from plas.protocol.models import ModelTable, find_model
+from plas.protocol.statistics import GetStats
 
 DEFAULT_MODEL = "plas"
 MODEL_PATH = "/v1/models/{model}"

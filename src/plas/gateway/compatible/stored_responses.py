@@ -18,6 +18,7 @@ from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import RESPONSES_PATH
 from plas.protocol import calls
+from plas.protocol.base import Reply
 
 RESPONSE_PATH = RESPONSES_PATH + "/{response_id}"
 INPUT_TOKENS_PATH = RESPONSES_PATH + "/input_tokens"
@@ -29,7 +30,7 @@ _MISSING_CALL_CODES = (
     "unknown_dependency",
 )
 
-ReplyT = TypeVar("ReplyT", bound=calls.Reply)
+ReplyT = TypeVar("ReplyT", bound=Reply)
 
 
 class DeletedResponse(msgspec.Struct, gc=False):

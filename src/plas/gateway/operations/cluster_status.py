@@ -27,10 +27,9 @@ from plas.gateway.operations.shard_states import (
     observe_shards,
 )
 from plas.gateway.operations.tiers import TierStatus, summarize_tiers
-from plas.protocol.calls import GetStats, ShardStats
 from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.slots import CellEntry, SlotMap
-from plas.protocol.statistics import BatchLoad
+from plas.protocol.statistics import BatchLoad, GetStats, ShardStats
 from plas.protocol.tiers import TierKind
 from plas.runtime.health import UNAVAILABLE_STATES
 

@@ -8,8 +8,10 @@ from msgspec.structs import replace
 
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange, HttpError
-from plas.protocol.calls import AnyReply, GetStats, GetUsage, ShardStats, ShardUsage
+from plas.protocol.calls import AnyReply
 from plas.protocol.slots import ShardAddress, list_shards
+from plas.protocol.statistics import GetStats, ShardStats
+from plas.protocol.usage import GetUsage, ShardUsage
 
 STATS_TIMEOUT_S = 1.0
 """A failed cell delays the status of the other cells by no more than this."""

@@ -9,7 +9,7 @@ from plas.gateway.operations.shard_states import (
     ObservedState,
     list_answers,
 )
-from plas.protocol.calls import ShardStats
+from plas.protocol.statistics import ShardStats
 from plas.runtime.health import STATE_DESCRIPTIONS
 
 Change = tuple[str, bool]

@@ -31,8 +31,8 @@ from plas.gateway.operations.shard_states import (
     observe_shards,
     summarize_shards,
 )
-from plas.protocol.calls import GetStats, ShardStats
 from plas.protocol.slots import ShardAddress
+from plas.protocol.statistics import GetStats, ShardStats
 
 SAMPLE_INTERVAL_S = 3
 HISTORY_S = 1800

@@ -34,8 +34,14 @@ from plas.gateway.operations.shard_states import (
 )
 from plas.gateway.operations.tiers import collect_tier_metrics
 from plas.policy.interface import RejectionReason
-from plas.protocol.calls import Counters, GetStats, ShardStats
-from plas.protocol.statistics import CALL_COUNT_LABELS, LOAD_WINDOW_S, Histogram
+from plas.protocol.statistics import (
+    CALL_COUNT_LABELS,
+    LOAD_WINDOW_S,
+    Counters,
+    GetStats,
+    Histogram,
+    ShardStats,
+)
 from plas.runtime.health import UNAVAILABLE_STATES
 
 CONTENT_TYPE = b"text/plain; version=0.0.4; charset=utf-8"

@@ -30,16 +30,16 @@ from plas.gateway.operations.tables import (
     summarize_slowdowns,
     summarize_tenants,
 )
-from plas.protocol.calls import GetStats, ShardUsage
 from plas.protocol.slots import ShardAddress, SlotMap
 from plas.protocol.statistics import (
     ENGINE_WINDOW_S,
     REJECTION_WINDOW_S,
     SLOWDOWN_WINDOW_S,
     TENANT_WINDOW_S,
+    GetStats,
     ProgramQuery,
 )
-from plas.protocol.usage import sum_usage
+from plas.protocol.usage import ShardUsage, sum_usage
 from plas.runtime.health import STATE_DESCRIPTIONS, iterate_problems
 
 WINDOWS_S = {

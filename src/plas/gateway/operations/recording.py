@@ -8,9 +8,9 @@ from plas.gateway.context import Gateway
 from plas.gateway.errors import decode_json
 from plas.gateway.http.exchange import Exchange
 from plas.gateway.operations.collection import StatsByShard, list_cell_shards, query_shards
-from plas.protocol.calls import GetStats, ShardStats
 from plas.protocol.settings import PositiveFloat
 from plas.protocol.slots import ShardAddress
+from plas.protocol.statistics import GetStats, ShardStats
 
 RECORDING_PATH = "/recording"
 

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 import msgspec
 
 from plas.gateway.operations.collection import StatsByShard
-from plas.protocol.calls import ShardStats
+from plas.protocol.statistics import ShardStats
 
 
 class StoreRedundancy(msgspec.Struct):

@@ -9,9 +9,8 @@ import msgspec
 
 from plas.gateway.operations.collection import StatsByShard
 from plas.gateway.operations.redundancy import count_unresponsive_engines, merge_missing_engines
-from plas.protocol.calls import ShardStats
 from plas.protocol.slots import SlotMap
-from plas.protocol.statistics import LOAD_WINDOW_S, ShardState
+from plas.protocol.statistics import LOAD_WINDOW_S, ShardState, ShardStats
 from plas.runtime.health import STATE_DESCRIPTIONS, UNAVAILABLE_STATES
 
 ObservedState = Literal[ShardState, "resizing", "unreachable"]

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 import msgspec
 from prometheus_client.core import GaugeMetricFamily
 
-from plas.protocol.calls import ShardStats
+from plas.protocol.statistics import ShardStats
 from plas.protocol.tiers import AGE_BOUNDS_S, TIER_KINDS, TierKind, TierTotals
 
 GAUGES = {

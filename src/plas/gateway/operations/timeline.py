@@ -9,15 +9,8 @@ from plas.gateway.authentication import DEFAULT_TENANT
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.operations.collection import collect_stats, collect_usage
-from plas.protocol.calls import (
-    Call,
-    GetProgram,
-    GetResults,
-    GetStats,
-    ProgramState,
-    Results,
-    Timing,
-)
+from plas.protocol.calls import Call, GetProgram, GetResults, ProgramState, Results, Timing
+from plas.protocol.statistics import GetStats
 
 MAX_TIMELINE_CALLS = 300
 MAX_SEARCHED_TENANTS = 2000

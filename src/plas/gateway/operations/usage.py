@@ -15,10 +15,11 @@ from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import is_valid_id
 from plas.gateway.operations.collection import QueryCoalescer, collect_usage
-from plas.protocol.calls import GetUsage, GetUsageHistory
 from plas.protocol.usage import (
     DAY_S,
     REPORTED_DAY_COUNT,
+    GetUsage,
+    GetUsageHistory,
     TenantUsage,
     UsageRecord,
     add_totals,

@@ -6,12 +6,13 @@ sequence number exceeds theirs (P2).
 
 from collections.abc import Callable
 
-from plas.protocol.calls import AnyReply, Call, CallStatus, Counters
+from plas.protocol.calls import AnyReply, Call, CallStatus
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, UNLISTED_VARIANT_CAUSE, Finished
 from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
 from plas.protocol.routing import SESSION_SEPARATOR
 from plas.protocol.settings import Limits
+from plas.protocol.statistics import Counters
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.call_recorder import CallRecorder
 from plas.scheduler.core.call_views import (

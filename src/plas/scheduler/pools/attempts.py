@@ -9,7 +9,6 @@ import math
 
 import msgspec
 
-from plas.protocol.calls import Counters
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.engines import (
     Abort,
@@ -26,6 +25,7 @@ from plas.protocol.engines import (
 from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
 from plas.protocol.segments import SEGMENT_BYTES, count_tokens
 from plas.protocol.settings import Limits
+from plas.protocol.statistics import Counters
 from plas.protocol.tiers import StoredContext
 from plas.scheduler.pools.transfers import ContextTransfers
 from plas.scheduler.state.commits import CommitQueue

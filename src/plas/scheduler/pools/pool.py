@@ -6,8 +6,8 @@ from typing import cast
 import msgspec
 
 from plas.policy.interface import Dispatcher, PolicyFactory
-from plas.protocol.calls import Counters
 from plas.protocol.settings import Limits, PolicySettings
+from plas.protocol.statistics import Counters
 from plas.scheduler.pools.attempts import Attempts
 from plas.scheduler.pools.engines import PoolEngines, sum_speeds
 from plas.scheduler.pools.runnable_calls import RunnableCalls

@@ -7,7 +7,7 @@ from itertools import count
 
 import msgspec
 
-from plas.protocol.calls import Call, Counters
+from plas.protocol.calls import Call
 from plas.protocol.engines import Finished
 from plas.protocol.statistics import (
     CALL_COUNT_BOUNDS,
@@ -16,6 +16,7 @@ from plas.protocol.statistics import (
     MAX_PROGRAM_ROWS,
     SERVER_FAILURE_PREFIX,
     SLOWDOWN_WINDOW_S,
+    Counters,
     EngineTotals,
     Histogram,
     ProgramRow,

@@ -11,20 +11,12 @@ from itertools import count
 from plas.policy.interface import PolicyFactory
 from plas.protocol import rpc
 from plas.protocol.balancing import LoadReport
-from plas.protocol.calls import (
-    Error,
-    GetStats,
-    GetUsage,
-    Request,
-    ShardStats,
-    Submit,
-    SupplyPrompt,
-    Unsubscribe,
-)
+from plas.protocol.calls import Error, Request, Submit, SupplyPrompt, Unsubscribe
 from plas.protocol.engines import Hello, Previews, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMap
-from plas.protocol.statistics import StoreStatus
+from plas.protocol.statistics import GetStats, ShardStats, StoreStatus
+from plas.protocol.usage import GetUsage
 from plas.protocol.versions import PROTOCOL_VERSION
 from plas.protocol.wire import (
     Announcement,

@@ -7,7 +7,6 @@ from typing import Literal
 
 import msgspec
 
-from plas.protocol.calls import GetStats, ShardStats
 from plas.protocol.statistics import (
     CALL_COUNT_LABELS,
     ENGINE_WINDOW_S,
@@ -17,11 +16,13 @@ from plas.protocol.statistics import (
     BatchLoad,
     EngineStats,
     EngineTotals,
+    GetStats,
     Histogram,
     Histograms,
     HostStats,
     ShardActivity,
     ShardLoad,
+    ShardStats,
     StoreStatus,
     TenantStats,
     round_slowdown,

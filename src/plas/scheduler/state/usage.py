@@ -5,9 +5,16 @@ from copy import copy
 
 from msgspec.structs import replace
 
-from plas.protocol.calls import Call, GetUsage, GetUsageHistory
+from plas.protocol.calls import Call
 from plas.protocol.engines import Finished
-from plas.protocol.usage import DAY_S, TenantUsage, UsageRecord, select_latest
+from plas.protocol.usage import (
+    DAY_S,
+    GetUsage,
+    GetUsageHistory,
+    TenantUsage,
+    UsageRecord,
+    select_latest,
+)
 from plas.scheduler.state.commits import CommitQueue
 from plas.scheduler.state.records import UnreportedAttempt
 
