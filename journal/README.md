@@ -86,6 +86,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [gateway-call-path](gateway-call-path.md): the gateway's CPU time per call.
 - [stream-reads](stream-reads.md): the output path of a streamed call.
 - [stream-cost](stream-cost.md): the remaining CPU time of a streamed call.
+- [stream-time](stream-time.md): where a streamed call's CPU time and first token go, and what limits them.
 - [commit-interval](commit-interval.md): the spacing of commits.
 - [commit-path](commit-path.md): a shorter commit path.
 - [commit-pipeline](commit-pipeline.md): pipelined commits.

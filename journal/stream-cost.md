@@ -56,4 +56,4 @@ One host at 350 calls/s reached 0.58, with a p99 of 300 ms. These options were n
 - Messages and Responses cost the gateway 0.4 to 0.5 ms more than chat.
 
 A ratio of 0.5 would need compiled code for the polls as well. At 600 calls/s, five of nine runs had a first token above 100 ms at the p99, and three of them a gap above 130 ms.
-The cause was not found; stalls from huge pages were not ruled out.
+The cause was [later found](stream-time.md#the-first-token) to be the host's garbage collector.

@@ -1,6 +1,6 @@
 """Transparent huge pages for Python processes that access a large heap at random.
 
-Python's allocator never asks for them. See journal/call-rate-limit.md for the alternatives.
+Python's allocator never asks for them. See journal/stream-time.md for the gain.
 """
 
 import ctypes
