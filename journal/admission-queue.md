@@ -32,6 +32,9 @@ At most 32 reservations are open, which bounds the work that a policy has accept
 paused gateway wastes. Reservations count toward `concurrent_programs`. The first version allowed such a tenant one
 reservation per poll instead, which would have capped it at 20 programs per second and shard.
 
+A wait that ends without an admission leaves its start time for 2 minutes, and the queue is ordered by that. The key is the hash of the body,
+because each retry of a stock client names a new program. Rollouts of one prompt have equal bodies, so a key has several start times.
+
 ## Deadlines
 
 A stream waits until its response would have to start anyway. An unstreamed response starts only with its whole output, so the

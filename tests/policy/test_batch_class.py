@@ -230,7 +230,7 @@ def test_first_call_with_a_small_prompt_passes_only_recent_larger_ones(delay_s, 
     assert list(fleet.bound_engines)[-2:] == ([small, large] if is_small_first else [large, small])
 
 
-@pytest.mark.parametrize(("batch_load", "step_ratio"), [(0.1, 2.58), (0.21, 2.715), (0.3, 2.85)])
+@pytest.mark.parametrize(("batch_load", "step_ratio"), [(0.1, 2.53), (0.21, 2.69), (0.3, 2.85)])
 def test_step_limit_rises_with_the_long_term_load_of_batch_programs(batch_load, step_ratio):
     fleet = build_fleet_with_history(batch_load)
     successor = PlasFleet(1)

@@ -18,7 +18,7 @@ from plas.protocol.priority import BATCH, EXCESS, Priority, PriorityClass
 
 RESERVED_SLOT_SHARE = 1 / 16
 """Streams leave this share of a real server's slots free, because they cannot be aborted."""
-STEP_MARGINS = {BATCH: (0.15, 0.42), EXCESS: (0.15, 1.42)}
+STEP_MARGINS = {BATCH: (0.1, 0.42), EXCESS: (0.15, 1.42)}
 STORE_BATCH_MARGIN = -0.6
 """These calls may lengthen steps by this many overheads beyond `slowdown_target`. The margin rises
 with the class's intensity, which goes from 0 to 1 within one of the next two ranges."""
