@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import signal
+import socket
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any
 
@@ -33,7 +34,10 @@ async def run_until_stopped(
 
     def handle_exception(_loop: object, context: dict[str, Any]) -> None:
         error = context.get("exception")
-        if error is None or callback_failure.done():
+        if isinstance(error, socket.gaierror):
+            # uvloop does not cancel the lookup of a `create_connection` that has timed out.
+            logger.debug("an abandoned DNS lookup has failed: %s", error)
+        elif error is None or callback_failure.done():
             loop.default_exception_handler(context)
         else:
             callback_failure.set_exception(error)
