@@ -106,6 +106,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 
 - [local-cluster](local-cluster.md): the supervisor of `plas up`.
 - [watched-configuration](watched-configuration.md): reloading when a file changes.
+- [kubernetes](kubernetes.md): the image and the chart on real pods.
 - [slow-links](slow-links.md): gateways and engine hosts with a slow link.
 - [monitoring](monitoring.md): health, metrics and the dashboard.
 - [partial-figures](partial-figures.md): dashboard figures that are complete or marked as partial.

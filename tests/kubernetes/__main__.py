@@ -1,7 +1,8 @@
 """Installs the chart in a new namespace of the current kubeconfig's cluster, and operates it.
 
 A client pod streams from mock servers throughout, checks every answer and retries nothing. The run
-fails if a call does, or if `plas status` does after a step. The namespace is deleted at the end.
+fails if a call does, if `plas status` does after a step, or if a role logs an error. The namespace
+is deleted at the end.
 """
 
 import argparse
@@ -54,7 +55,7 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def run_steps(scenario: Scenario, steps: list[str]) -> bool:
-    """Return whether no call has failed."""
+    """Return whether no call has failed, and no role has logged an error."""
     directory = scenario.namespace.log_directory
 
     def count_calls() -> int:
@@ -79,7 +80,9 @@ def run_steps(scenario: Scenario, steps: list[str]) -> bool:
     print(f"total: {measurements.describe_calls(calls)}")
     for name, values in measurements.measure_servers(directory).items():
         print(f"{name}:", *(f"{value:.2g}" for value in sorted(values)))
-    return not any(call["error"] for call in calls)
+    for error in (logged_errors := measurements.list_logged_errors(directory)):
+        print(error)
+    return not logged_errors and not any(call["error"] for call in calls)
 
 
 def main() -> int:

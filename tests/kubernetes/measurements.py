@@ -13,6 +13,16 @@ def read_calls(log_directory: Path) -> list[dict]:
     return [event for path in log_directory.glob("client-*.log") for event in read_events(path)]
 
 
+def list_logged_errors(log_directory: Path) -> list[str]:
+    """Those of asyncio are omitted: it logs each DNS lookup that outlasts its connection."""
+    return [
+        f"{path.name}: {event['message']}"
+        for path in sorted(log_directory.glob("plas-*.log"))
+        for event in read_events(path)
+        if event["level"] == "error" and event["logger"].startswith("plas.")
+    ]
+
+
 def describe_calls(calls: list[dict]) -> str:
     repeat_count = sum(call["event"] == "repeat" for call in calls)
     failure_count = sum(bool(call["error"]) for call in calls)

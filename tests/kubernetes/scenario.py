@@ -92,7 +92,7 @@ class Scenario:
                 {role: {"replicas": count} for role in ("gateway", "engine", "scheduler")}
             )
             self.namespace.wait_for_rollouts()
-            self.fetch_status()
+            wait_until(self._is_healthy, "the schedulers have reloaded the list of schedulers")
 
     def rotate_keys(self) -> None:
         """Go from the generated key to a plain one, and then to a hashed one."""
@@ -148,6 +148,12 @@ class Scenario:
         options += [f"--ca-file={manifests.TLS_DIRECTORY}/ca.crt"] * self.options.tls
         self._run_in_client("plas", "status", *options)
         return json.loads(self._run_in_client("plas", "status", "--json", *options))
+
+    def _is_healthy(self) -> bool:
+        try:
+            return bool(self.fetch_status())
+        except StepError:
+            return False
 
     def _expect_versions(self, node_offset: int) -> None:
         self.namespace.wait_for_rollouts()
