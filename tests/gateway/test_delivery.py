@@ -1,14 +1,19 @@
 """When a response starts, and what a client gets that gives up or waits very long."""
 
+import json
 import time
+from contextlib import closing
+from http.client import HTTPConnection
 
 import pytest
 
 from plas.gateway import server
 from plas.gateway.compatible import delivery
+from plas.gateway.http import connection
 from plas.protocol import calls
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX
 from plas.runtime.config import GatewaySettings
+from tests.http.background import TIMEOUT_S, wait_until
 
 CHAT = "/v1/chat/completions"
 BODY = {"messages": [{"role": "user", "content": "hello"}]}
@@ -79,6 +84,26 @@ def test_fetch_is_redirected_after_its_call_has_lost_its_waiter(scripted, monkey
     assert request.read_head().status == 307
     scripted.send("POST", CHAT + request.response.headers["Location"], BODY, FETCH_HEADERS)
     assert scripted.owner.receive(calls.Submit).retry_key == submit.retry_key
+
+
+def test_drain_answers_the_request_that_follows_its_last_stream(scripted, monkeypatch):
+    monkeypatch.setattr(connection, "REUSE_TIMEOUT_S", TIMEOUT_S)
+    with closing(HTTPConnection("127.0.0.1", scripted.port, timeout=TIMEOUT_S)) as client:
+        for is_first in (True, False):
+            body = json.dumps(BODY | {"stream": True})
+            client.request("POST", CHAT, body, {"Content-Type": "application/json"})
+            submit = scripted.owner.receive(calls.Submit)
+            scripted.owner.send_call(submit, "running")
+            scripted.owner.send_text(submit, 0, "one")
+            response = client.getresponse()
+            assert response.will_close != is_first
+            if is_first:
+                scripted.start_drain()
+                wait_until(lambda: scripted.gateway.server.is_draining)
+            scripted.owner.send_call(submit, text="one two")
+            assert response.read().endswith(b"data: [DONE]\n\n")
+            time.sleep(PAUSE_S)
+    assert scripted.serving.result(TIMEOUT_S) is None
 
 
 def test_drain_hands_over_a_waiting_call_and_finishes_a_stream(scripted, monkeypatch):

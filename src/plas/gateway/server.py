@@ -150,7 +150,7 @@ async def _drain(gateway: Gateway, drain_requested: asyncio.Event) -> None:
     while (
         owners.pending_count
         or (elapsed_s < handover_s and server.has_open_request())
-        or (elapsed_s < timeout_s and server.has_unsent_output())
+        or (elapsed_s < timeout_s and (server.has_unsent_output() or server.expects_request()))
     ):
         owners.end_long_polls()
         elapsed_s = time.monotonic() - started_at

@@ -4,6 +4,7 @@ import asyncio
 import select
 import socket
 import struct
+import time
 from contextlib import suppress
 from typing import TYPE_CHECKING, cast
 
@@ -19,6 +20,9 @@ PARSE_STEP_BYTES = 2048
 so this bounds the number of queued requests, and a request with a JSON body takes one step."""
 LINGER_S = 5
 """How long a client can go on sending after an error, before a reset may discard that error."""
+REUSE_TIMEOUT_S = 0.5
+"""A drain keeps a connection for this long after a response without `Connection: close`. Many
+clients send their next request at once, and it would fail if it crossed the close."""
 LARGE_READ_BYTES = 128 * 1024
 """After such a read, an upgraded connection waits for the next iteration of the event loop, which
 would otherwise handle megabytes of requests before it sends one of them or reads any reply."""
@@ -58,6 +62,7 @@ class HttpConnection(asyncio.Protocol):
         self._tls_output = bytearray()
         """Not yet passed to the transport. It is empty unless `_is_blocked`."""
         self._deadline_tick = server.tick + server.limits.idle_timeout_s
+        self._reuse_deadline = 0.0
         self._write_deadline_tick = 0
         self._acknowledged_bytes = -1
         """At the last check of a client that had unsent output."""
@@ -158,6 +163,7 @@ class HttpConnection(asyncio.Protocol):
         if not exchange.is_keep_alive:
             self._close_after_output()
             return
+        self._reuse_deadline = time.monotonic() + REUSE_TIMEOUT_S
         if self._parser is None or not self._parser.received_bytes:
             self._deadline_tick = self.server.tick + self.server.limits.idle_timeout_s
         if (self.queued_exchanges or self._input_error) and not self._is_processing_input:
@@ -188,9 +194,13 @@ class HttpConnection(asyncio.Protocol):
                 self.abort()
 
     def close_if_idle(self) -> None:
-        """Close the connection unless a request is arriving, being handled or being answered."""
-        if not (self.has_open_request() or self.has_unsent_output() or self._tls_output):
+        """Close the connection unless a request is expected, open or being answered."""
+        has_output = self.has_unsent_output() or self._tls_output
+        if not (self.expects_request() or self.has_open_request() or has_output):
             self._transport.close()
+
+    def expects_request(self) -> bool:
+        return self._upgraded_protocol is None and time.monotonic() < self._reuse_deadline
 
     def has_open_request(self) -> bool:
         return self._exchange is not None or bool(self._parser and self._parser.received_bytes)

@@ -103,6 +103,9 @@ class HttpServer:
     def has_open_request(self) -> bool:
         return any(connection.has_open_request() for connection in self.connections)
 
+    def expects_request(self) -> bool:
+        return any(connection.expects_request() for connection in self.connections)
+
     def has_unsent_output(self) -> bool:
         return any(connection.has_unsent_output() for connection in self.connections)
 
