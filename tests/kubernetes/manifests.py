@@ -46,6 +46,7 @@ def build_deployment(name: str, image: str, replica_count: int, command: list[st
     ]
     spec = {
         "replicas": replica_count,
+        "minReadySeconds": 5,
         "selector": {"matchLabels": {"app": name}},
         "strategy": {"rollingUpdate": {"maxSurge": 1, "maxUnavailable": 0}},
         "template": {

@@ -33,6 +33,10 @@ def describe_calls(calls: list[dict]) -> str:
     )
 
 
+def have_all_servers_served(log_directory: Path) -> bool:
+    return all("call_started" in path.read_text() for path in log_directory.glob("server-*.log"))
+
+
 def measure_servers(log_directory: Path) -> dict[str, list[float]]:
     """Each list has one value per server that was added, or that terminated, under load."""
     load_started_at = min((call["time"] for call in read_calls(log_directory)), default=0)

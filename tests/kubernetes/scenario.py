@@ -9,6 +9,7 @@ import trustme
 
 from tests.kubernetes import manifests
 from tests.kubernetes.client_pod import KEY_PATH
+from tests.kubernetes.measurements import have_all_servers_served
 from tests.kubernetes.namespace import TIMEOUT_S, Namespace, StepError, wait_until
 
 RELEASE = "plas"
@@ -55,6 +56,10 @@ class Scenario:
             wait_until(
                 lambda count=count: self.fetch_status()["engine_count"] == count,
                 f"{count} engines serve",
+            )
+            wait_until(
+                lambda: have_all_servers_served(self.namespace.log_directory),
+                "every server has had a call",
             )
 
     def roll_servers(self) -> None:
