@@ -28,7 +28,7 @@ decode_commit_record = msgspec.msgpack.Decoder(CommitRecord[ProgramRecord | None
 class StoreNode(Node):
     def __init__(self, network, name="store", layout=None):
         super().__init__(name, network)
-        self.database = MemoryStore(clock=self.read_clock)
+        self.database = MemoryStore()
         self.database.open(layout or Layout(0, 1, 1))
         self._commit_numbers = {}
         self.states = {}

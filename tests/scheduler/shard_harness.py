@@ -80,7 +80,7 @@ class Harness:
         self.program_id = "p"
         self.log_limits = log_limits
         self.settings, self.limits = PolicySettings(**settings), limits or Limits()
-        self.database = MemoryStore(clock=lambda: self.now)
+        self.database = MemoryStore()
         self.database.open(Layout(0, 1, 1))
         self.replies = {}
         self.hosts = {}

@@ -81,9 +81,5 @@ def patch_environment(simulation):
     with ExitStack() as stack:
         for target, replacement in replacements.items():
             stack.enter_context(patch(target, replacement))
-        defaults = (":memory:", read_unix_time)
-        stack.enter_context(
-            patch.object(database.SqliteDatabase.__init__, "__defaults__", defaults)
-        )
         stack.callback(simulation.close)
         yield

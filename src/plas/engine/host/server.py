@@ -63,7 +63,6 @@ class EngineHost:
         """Set if the host discovers its servers."""
         self._first_engine_index, self._engines_per_shard = first_engine_index, engines_per_shard
         self._initial_shard_count = config.get_shard_count(cell) or 1
-        self._cell = cell
         self.is_draining = False
         self.prompts = PromptCache(config.limits.prompt_cache_bytes)
         self.clock = ModelClock(config.time_scale)

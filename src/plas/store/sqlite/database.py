@@ -2,8 +2,7 @@
 
 import shutil
 import sqlite3
-import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
@@ -97,10 +96,9 @@ class SqliteDatabase:
     can share a transaction and reads can run on other connections.
     """
 
-    def __init__(self, path: Path | str = ":memory:", clock: Callable[[], float] = time.time):
+    def __init__(self, path: Path | str = ":memory:") -> None:
         self.schema_version = MIN_SCHEMA_VERSION
         """That of the last `open`."""
-        self._clock = clock
         with _translate_errors():
             self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
             try:
