@@ -15,7 +15,7 @@ A model that wrote none of these changes compared each with its promise.
 
 ## Changes in 0.5.0
 
-Another model, which wrote none of them, judged these. It wrote the three replacements, and nobody else has judged those.
+Another model, which wrote none of them, judged these. It wrote the replacements, which a third model [reviewed](#review-of-the-replacements).
 
 | Change | State |
 |---|---|
@@ -30,6 +30,31 @@ Another model, which wrote none of them, judged these. It wrote the three replac
 | The tests of a lost forwarding record | Stricter: the expected failure now passes, for live, finished and deleted programs |
 | The rolling upgrade's time scale fell from 10 to 3 | As strict: no limit changed, and the run gained a second model and streams on servers |
 | The total of spare calls in `--classes` omits those of other shards | As strict. The field began to include them, which failed 29 of 40 seeds |
+
+### Review of the replacements
+
+The baseline is a7cc75af. Synthetic histories ran through both checkers, and each mutation ran alone.
+
+| Replacement | Against the baseline | Mutation that it catches |
+|---|---|---|
+| A cancelled or failed call of a real server may be charged its ceiling (d02db21c) | Looser, and equal to engines.md. One microsecond above the ceiling and grant fails | The allowance also applies to completed calls |
+| The same without a ledger line, if an engine was lost (e3d6e693, e4420431) | Equal on simulated engines. Looser on real servers: any lost engine counts, even for a call that was still queued, since a killed host writes no line | Any outage counts |
+| A real server's attempts before the first one with work can vanish without a fault (d02db21c) | **Looser.** Rerun allows a server that was full, slow or failed, but the checker has no evidence of that. 49 vanished attempts pass. So does a first attempt that has a ledger line without work and is charged its whole ceiling. The baseline reports both | The exemption also applies to simulated engines |
+| Such an attempt without a line allows no charge (d3879981) | Stricter for Charge: one microsecond fails, where the baseline allowed a ceiling and failed only Rerun | A gap allows a ceiling; the host omits the line of a charged attempt |
+| Only the recompute is excused from P3 | Stricter: the baseline skipped the attempt. Of the five seeds only seed 4 recomputes, in 17 attempts | Only those attempts are charged one microsecond less |
+| The total of spare calls in `--classes`, which test_batch_fleet.py runs | As strict: it is the same quantity. The test's file and seeds are unchanged | An ended call is not subtracted; other shards' calls are added twice |
+
+The third could require that attempt 1 has no line. That was not tried on servers: an attempt that requests a grant
+has a line too, and its host can still return it unsent.
+
+The other changes to existing tests alter no fault test's limit, timing or seed, and add no expected failure. These assert less:
+
+| Test | Change |
+|---|---|
+| `test_replayed_bytes_do_not_grow_with_finished_programs` | **Looser:** 5b2cebc2 raised the limit from 12,000 to 18,000 bytes, because [slower compaction](call-rate-limit.md) took the maximum from 11,659 to 16,391. The limit on growth is unchanged, and an `ENTRY_SHARE` of 0.4 fails |
+| `test_idle_programs_leave_memory_least_recently_used_first` | It still checks which program is evicted, but not the order of the others, which the shard no longer keeps |
+| test_deadlines.py | Two tests were deleted with their mechanisms, and several fill their engines further, for the policy in [late-calls](late-calls.md). The test of the bound keeps its limit and gained local tiers |
+| test_session_programs.py | The tests of rebuilt forwarding records replaced three tests of a lost record. Those still pass on the current source |
 
 ## Growth with the default settings
 
