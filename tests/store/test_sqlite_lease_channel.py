@@ -1,4 +1,6 @@
-"""A scheduler whose commits cannot reach a SQLite store does not renew its lease."""
+"""The connections of a SQLite store's client. A lease is not renewed while commits fail."""
+
+import asyncio
 
 import pytest
 
@@ -28,3 +30,15 @@ async def test_heartbeats_fail_with_a_repeated_commit(tmp_path):
                 await store.send_heartbeat(SCHEDULER)
         finally:
             await store.close()
+
+
+@pytest.mark.parametrize("is_connecting", [False, True])
+async def test_closed_client_keeps_no_connection(tmp_path, is_connecting):
+    async with serve_sqlite(tmp_path, f"{HOST}:0", CREDENTIALS, LAYOUT) as listener:
+        store = SqliteClient(f"{HOST}:{listener.sockets[0].getsockname()[1]}", CREDENTIALS)
+        request = asyncio.create_task(store.echo_payload(b""))
+        if is_connecting:
+            await asyncio.sleep(0)
+        await store.close()
+        with pytest.raises(StoreUnavailableError, match="is closed"):
+            await request

@@ -182,10 +182,12 @@ class _Channel:
         self._credentials = credentials
         self._connection: rpc.Connection | None = None
         self._connection_lock = asyncio.Lock()
+        self._is_closed = False
         self._request_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[Success | Failure]] = {}
 
     def close(self) -> None:
+        self._is_closed = True
         if self._connection is not None:
             self._connection.close()
 
@@ -221,6 +223,9 @@ class _Channel:
                         f"cannot connect to the store at {self._address}: {error!r}"
                     ) from error
                 self._send_ping(self._connection)
+            if self._is_closed:
+                self._connection.close()
+                raise StoreUnavailableError(f"the client of the store at {self._address} is closed")
             return self._connection
 
     def _send_ping(self, connection: rpc.Connection) -> None:
