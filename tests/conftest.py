@@ -5,6 +5,7 @@ import itertools
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
@@ -15,6 +16,13 @@ def pytest_collection_finish() -> None:
     """A scan of all imported modules would stall the mock servers, whose speed plas measures."""
     gc.collect()
     gc.freeze()
+
+
+@pytest.fixture(autouse=True, scope="session")
+def disable_heap_collapse() -> Iterator[None]:
+    """Its thread would outlive a test, and its `time.sleep` would step later simulations."""
+    with patch("plas.runtime.tuning.start_heap_collapse"):
+        yield
 
 
 @pytest.fixture
