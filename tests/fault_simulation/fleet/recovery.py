@@ -111,6 +111,10 @@ class RecoveryScenario:
             Process(self.simulation, "clients").start(self._run_clients())
             for _ in range(ROUND_COUNT):
                 self._run_round()
+            # A recovery can end before the write that was drawn for its crash.
+            for _ in range(ROUND_COUNT):
+                if not self.counts["crashed_recovery"]:
+                    self._run_round()
             self._start_resize()
             self.simulation.run_until(self._resize.main_task.done, TIMEOUT_S, "no resize")
             assert self._resize.main_task.result(), "the resize after a recovery has failed"
