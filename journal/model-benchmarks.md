@@ -56,3 +56,35 @@ periods on 3 + 1 engines, in which the large model's load is 0.61:
 | Unchanged | 3.1% | 338 | 1.38x |
 | A context stays active for up to 60 s while its program is | 4.9% | 373 | 1.37x |
 | No context is released before its program ends | 5.0% | 344 | 1.36x |
+
+## A scale on the model's own service
+
+The figures above are near a cliff: after the batch class had landed, seed 103 scored 15.5, with 1.6% rejected. Once more than 1% of the
+programs are rejected, their retries set the p99.
+
+A trace of the large model's policy showed that foreground calls took 0.58 to 0.62 of its engines at a peak, against 0.54 in `swing` at 0.65.
+The service scale was a quantile of the service of all models, with a floor of three median programs, and that floor decided:
+`foreground_share = 0.33` gave the same scale. The large model serves more of a program's start than of its end, so it got more than its share of foreground work.
+
+The quantile now counts the model's own service, and the floor its share of the median program. One model's scale is unchanged.
+
+| Load 0.60, four periods | Short p99 | Rejected |
+|---|---|---|
+| Seed 103, before | 15.5 | 1.62% |
+| Seed 103, own quantile and no floor (a prototype) | 2.87 | 0.20% |
+| Seeds 501, 502 and 503, as built | 2.69, **34.4**, 2.85 | 0%, 1.96%, 0.46% |
+
+## What stands in the way
+
+The large model is beyond its capacity at 0.60. In seed 502, as shares of its engines' time:
+
+| | Peak | Trough, with a backlog |
+|---|---|---|
+| Service, with recomputes | 0.65 to 0.68 | 0.59 to 0.64 |
+| Recomputes after a pause of over 10 s | 0.02 to 0.05 | 0.01 to 0.02 |
+| Recomputes of queued and promoted calls | 0.00 to 0.05 | 0.04 to 0.15 |
+
+Its calls need 0.61, and recomputes add about 0.07. In a trough the cache limits the batch, and so the service. The queue's minimum
+therefore grows in each period, from 209 calls to 588 and 994, until admission rightly rejects. A side call puts two delays between the
+large model's calls, so twice as many of its pauses are long as in `swing`, and each costs a context. The small model never has a backlog, but its engines cannot help.
+A higher `max_queue_load` would only hide this for four periods. A host tier removes those recomputes; that was not measured.
