@@ -43,6 +43,8 @@ Commit 96ce675e at load 0.50, from 360 to 840 s of the run, which is the swing's
 | The load of 900 s, s (72 workers) | 900.6 | 901.0 | 901.7 | Arrivals are open loop, so lateness shows in the calls below |
 | Reading all results again, s (18 machines) | 86 | 90 | 92 | Each waits for its longest open call |
 | Checking 2.7 million calls, s (18 machines) | 14 | 20 | 38 | A slower machine: 2 of its 6 cores were stolen |
+| A lost zone's shards have new owners, s (12 shards) | 4.4 | 8.3 | 8.3 | Probably the cell whose primary was lost: its leases expire only after the election |
+| The calls that were open then get text again, s (16,002 calls) | 12.8 | 40.4 | 170 | They wait 30 s for a silent gateway or host, and then for a server |
 
 | Phase of a call, s | p50 | p90 | p99 | Mean of the slowest 1% by first token | By time in plas's path | Slowest 1% of short programs, in `alone_s` |
 |---|---|---|---|---|---|---|
@@ -78,6 +80,42 @@ Not counted are HAProxy (20 cores), the simulated servers (23), the clients (21)
   The tunnel of each gateway's machine used a whole core, and a client machine dropped 46,000 packets in its tunnel's queue. We did not separate that from plas's own delays.
 - **A perfect network would still miss the target of 10%.** Adding the median path of 0.14 s once to each simulated program raises the p99 from 3.14 to 3.98.
 
+## The promises
+
+| Run | Calls checked | P1 to P5, reruns, streams, models | `overcharge` |
+|---|---|---|---|
+| First peak | 3,155,462 | No violation | 7 of 416,359 programs |
+| Second peak | 2,664,834 | No violation | 30 of 375,998 |
+| Loss of a zone | 634,952 | No violation | 3 of 140,270 |
+
+Every answer's token counts were checked too. In the second peak 19 programs got a 429, and retried. No program failed in any run.
+The 14 overcharges of that run that we looked at were each one request's grant, in a program whose known calls had all completed. A client learns a call's ID only with its first output,
+so these are probably calls that were open, and still held their grant, when the load stopped. We did not confirm it. Two of the last three were cancelled calls with two lost attempts, of which the checker allows one.
+
+## The loss of a zone
+
+One run at load 0.33, with the fix [below](#a-shard-that-no-scheduler-could-keep). At 180 s, a minute into the peak, a third of the store members, schedulers, gateways, hosts and servers were cut off and then lost power.
+A third of the sessions lost their stored context. **The target of 35 s is missed.**
+
+| | |
+|---|---|
+| Calls that were open; streams that ended in an error and were resent | 16,002; 8,303 |
+| A call's longest time without text, less its waits in the shard's queue and for its prefill: p99 / p99.9 / longest | 31.5 / 33.9 / **54.5 s**; 90 calls over 35 s |
+| The same with those waits: p99 / longest | 92 / 180 s; 33,450 of 582,105 calls over 35 s |
+| Calls per second before; in the first 30 s; afterwards | 2,324; 998; 1,640 to 1,880 |
+| Short programs' p99 slowdown over the whole run | 23, against 6.2 in a simulation that loses only the servers (1,229 programs, an earlier commit) |
+
+The remaining servers are as saturated as in a peak at 0.50, and they recompute the lost contexts, so long programs queue by design. A simulated fleet completes 1,490 calls/s in the first 30 s and about 1,950 afterwards.
+The 90 calls were not traced. All 12 orphaned shards went to schedulers of one zone, because ties are broken by name.
+
+## Beyond the peak
+
+With servers 1.6 times as fast and load 0.50 on them, the fleet completed **4,874 calls/s on 71.3 cores** (14.6 ms per call), and 5,105 in its last 30 s. The promises were not checked.
+Such a stream has 39 events instead of 74, and the run was too short for the longest calls, so 4,400 calls/s on servers of the normal speed would cost more: about 79 cores at 18 ms.
+
+The schedulers and their machines were closest to a limit: each scheduler was busy for 59% of the time and waited for a core for 21%, beside a tunnel that used a whole core. While the running programs were being resumed with whole histories,
+the rate fell from 3,855 to 3,125 calls/s, and the p99 path rose to 8 s. Afterwards the median path was 0.26 s. The short p99 was 24. No program was rejected or failed, and no shard changed its owner.
+
 ## What broke, and what changed
 
 | Found | Change | Gain by itself |
@@ -94,7 +132,7 @@ The second run also had 54 instead of 72 hosts, a [new placement](deadline-place
 
 ### A shard that no scheduler could keep
 
-In one of five starts, a shard served a moment before the others. Every host had by then waited over 4 s for its own shards, so they attached 2,160 engines to that one.
+In one of three starts, a shard served a moment before the others. Every host had by then waited over 4 s for its own shards, so they attached 2,160 engines to that one.
 Those loans ended 30 s later, all at once. Each removal recomputed the costs of all engines, which took 20 s in all (measured afterwards, on a busy machine), and the owner lost its lease.
 Its successor got the same engines and stalled too, and each stall moved the successor's other shard. Two shards were unavailable for the whole run, and no promise was checked in it.
 Additions had been batched already. Now every change is, and after an outage of all shards a host gives the others 1.25 s to follow the first.
