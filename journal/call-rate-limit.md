@@ -49,6 +49,22 @@ Later runs without probes, alternating, on tmpfs:
 
 The schedulers' equal cost hides a difference: with probes, 0.4.0 made 1,100 to 1,480 commits a second and 0.5.0 made 400 to 490, so 0.4.0 has more slack.
 
+On the disk, with `--duration-s 25`, whose first seconds still have the disk's fast start. The 75 s of the target were not run.
+
+| Version | Calls/s | p99, s | KB per call |
+|---|---|---|---|
+| 0.4.0 | 15,198; 14,094; 17,631 | 4.0; 7.8; 2.6 | 34.6; 33.1; 35.6 |
+| 0.5.0 | 13,641; 16,787; 17,398 | 3.3; 5.2; 2.9 | 32.0; 33.1; 33.3 |
+
+Halving the snapshots thus saved at most 1 KB here, against a calculated 1.5.
+
+With SQLite at 2,000 calls/s, the first command of docs/performance.md, alternating. Most of the gain is the store's, from the longer commit interval, which also raises the p50.
+
+| Version | Native, µs per call | Scheduler | p50, ms | Chat, µs per call | Scheduler | p50, ms |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 931, 927, 898 | 302, 305, 297 | 15, 14, 13 | 1,059, 1,074, 1,042 | 329, 335, 331 | 18, 17, 16 |
+| 0.5.0 | 842, 826, 878 | 295, 290, 313 | 18, 17, 20 | 947, 923, 997 | 317, 311, 337 | 21, 20, 26 |
+
 ## Changes
 
 | Change | Evidence | Gain by itself |
