@@ -1,4 +1,5 @@
 import json
+from contextlib import suppress
 
 import msgspec
 import pytest
@@ -140,6 +141,16 @@ def test_simulate_command_takes_its_defaults_from_the_file(workload_path, tmp_pa
     rows = list(map(json.loads, (tmp_path / "programs.jsonl").read_text().splitlines()))
     assert len(rows) == len(workload_path.read_text().splitlines())
     assert report["program_count"] == sum(30 <= row["arrival_s"] < 90 for row in rows)
+
+
+def test_closed_standard_output_loses_no_file(workload_path, tmp_path, monkeypatch):
+    def fail_to_print(_text):
+        raise BrokenPipeError
+
+    monkeypatch.setattr("plas.cli.report_options.print", fail_to_print, raising=False)
+    with suppress(BrokenPipeError):
+        run_command("simulate", workload_path, "--report", tmp_path / "report.json")
+    assert json.loads((tmp_path / "report.json").read_text())["program_count"]
 
 
 @pytest.mark.parametrize(

@@ -61,10 +61,10 @@ def publish_report(
     details: dict[str, Any],
     probe_tenant: str | None = None,
 ) -> None:
-    """Print the report and write the requested files. `details` are further fields of the JSON."""
+    """Write the requested files and print the report. `details` are further fields of the JSON."""
     report = build_report(outcomes, scoring, probe_tenant)
-    print(format_report(report))
     if arguments.report:
         write_report(arguments.report, report, details)
     if arguments.programs_out:
         write_outcomes(arguments.programs_out, outcomes)
+    print(format_report(report))
