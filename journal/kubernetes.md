@@ -13,15 +13,18 @@ of the calls repeated an earlier call ID and had to get its result. Nothing was 
 | Before | Selector | Scale and roll the servers and every role, evict every pod, rotate a key | 5,638 | 0 | 3.1 s | The removed key stayed valid |
 | Before | TLS, DNS | Add a cell, upgrade, roll back, upgrade, finalize | 2,506 | 0 | 3.5 s | `plas status` failed: 4 needless copies of a database |
 | Before | External PostgreSQL | Large prompts, evict every pod, add a cell | 1,447 | 0 | 41 s, behind the large prompts | |
-| Fixes 1, 4 to 7 | Selector | Rotate to a plain and a hashed key, roll the stores, evict every pod, scale the roles | 2,490 | 0 | 3.1 s | `plas status` failed for a removed scheduler |
+| Fixes 1, 4 to 7 | Selector | Rotate to a plain and a hashed key, roll the stores, evict every pod, scale the roles | 2,907 | 0 | 3.1 s | `plas status` failed for a removed scheduler |
 | Fixes 1, 4 to 7 | TLS, DNS | Add a cell, upgrade, roll back, upgrade, finalize, scale and roll the servers | 2,605 | 1 | 5.6 s | The failure is finding 3 |
 | Fixes 1, 4 to 7 | External PostgreSQL | Scale the servers, add a cell, evict every pod, upgrade, finalize | 1,502 | 0 | 1.6 s | |
+| Fixes 1, 4 to 7 | Selector | Scale the roles; roll the schedulers, servers, hosts and gateways | 1,659 | 0 | 0.9 s | |
+| All fixes | DNS | Roll the servers and the stores, scale the servers | 1,039 | 0 | 2.7 s | |
+| All fixes | TLS | Roll the gateways | 368 | 0 | 0.3 s | Stopped early. Finding 3 is too rare for one rollout to confirm its fix; a test does |
 
 A delay is a call's duration beyond the server's own. Those of 3 s are failovers of the store.
 
 | Figure | Values |
 |---|---|
-| From a server's first successful probe to its first call | 2.3 to 4.4 s for nine servers, and 6.1 s for one of two cells by DNS, which was enrolled after 2.5 s. One that lived for 3 s had no call |
+| From a server's first successful probe to its first call | 2.1 to 4.4 s for 14 servers, and 6.1 s for one of two cells by DNS, which was enrolled after 2.5 s. One that lived for 3 s had no call |
 | A terminating server | Its last call started at most 0.04 s after its `preStop`. All open calls ended, within 10 s |
 | From `helm upgrade` until all gateways accept or refuse a key | 39 to 80 s, nearly all of it the kubelet's |
 | A rolling upgrade of two cells with store members | 122 to 146 s |
