@@ -8,7 +8,8 @@ On recorded Claude Code conversations and stock servers with a shared store, `pl
 Figures are short programs' p99 slowdown on 16 `shared-cache-ssd` engines at load 0.50, on tuning seeds. *C* is a step-level simulator
 over 12 periods, and *P* the product's over four. The code changed between rows, so compare within a row. One seed's p99 has a noise of about 0.15, and of 0.5 in an outage.
 
-The results on fresh seeds are in [policy-benchmarks](../docs/policy-benchmarks.md#stock-servers-with-a-shared-kv-store).
+[late-calls](late-calls.md) later replaced the avoidance rule, the rising watermark and the falling scale.
+The present results are in [policy-benchmarks](../docs/policy-benchmarks.md#stock-servers-with-a-kv-tier).
 
 ## Who sets the p99
 

@@ -16,7 +16,7 @@ A product run of twelve periods takes 13 minutes. I wrote a step-level model of 
 It knows the caches exactly, and has no tenants. With the old rules, C and the product (*P*) gave 2.41 and 2.37 on Claude Code at 0.50, 3.47 and 3.43 on 4 engines, 3.21 and 3.32 on Mooncake,
 9.5 and 8.6 on long histories, and 7.1 and 6.3 on long outputs. It was wrong by most at the edge of capacity: 3.36 against 2.73 at 0.55.
 
-Figures are short programs' p99 slowdown on tuning seeds 1 to 3, and in brackets the percentage of them above 3. The code changed between rows, so compare within a row.
+Figures are short programs' p99 slowdown on tuning seeds 1 to 3. The code changed between rows, so compare within a row.
 The synthetic traffic was used for these choices, so it is no longer held out.
 
 ## What each rule gains
@@ -36,9 +36,10 @@ The synthetic traffic was used for these choices, so it is no longer held out.
 | The reserve ends while two due calls per engine wait | Histories on 8 engines: 10.1 to 4.1. Claude Code: 3.23 to 3.12 | Yes |
 | Predict steps, instead of knowing each call's tokens | Claude Code: 2.75 to 2.85 | Yes: unstreamed requests report nothing |
 | Long prefills avoid an engine on which a short turn has just ended | Local tiers at 0.30: 3.70 to 2.47. P at 0.25, with small other changes: 3.13 to 2.13 | Yes |
+| A context of an age that often misses avoids the reserved engine | P, `shared-cache` at 0.45: 3.69 to 3.35 | Yes |
 
 These rules replace the avoidance of engines above the mean weight, the watermark that rose with the wait, and the controller of the scale.
-The policy's CPU time under a backlog rose from 0.44 to 0.58 ms per call, in a profiled simulation.
+The policy's CPU time under a backlog rose from 0.44 to 0.58 ms per call, in a profiled simulation of unstreamed calls. With many calls per engine it doubled at first, until the sums of weights were reused.
 
 ## What failed
 
@@ -65,6 +66,30 @@ At capacity the queue holds 7 to 27 s of such work per engine, so the limit has 
 I expected an early limit to raise goodput. It does not, because rejected programs retry until they are served. In C, Claude Code at 0.70 has a goodput of
 0.63 to 0.64 with limits from 30 s per engine to none, against 0.35 under the old order. The order keeps short programs fast. Admission bounds the queue, and tells the client.
 In P, a drain time of 100 s with an overload target of 2.7 gave 0.56, and 150 s with 2.6 gave 0.65.
+
+## Old and new, on a fresh seed
+
+P, seed 501, one run each, on `shared-cache-ssd` unless stated. The old code is a7cc75af.
+
+| Traffic | Engines; load; periods | Old | New |
+|---|---|---|---|
+| Histories | 8; 0.37; 6 | 4.34 | 2.96 |
+| Histories, `tiered-cache` | 8; 0.25; 4 | 35.9, with 5% rejected | 3.62 |
+| Outputs | 8; 0.54; 8 | 4.54 | 3.04 |
+| Outputs, `tiered-cache` | 8; 0.50; 6 | 4.88 | 3.24 |
+| Subagents | 4; 0.50; 3 | 3.29 | 2.89 |
+| Two models | 8; 0.37; 4 | 2.43 | 2.43 |
+| Mooncake | 4; 0.25; 4 | 3.58 | 3.01 |
+| Claude Code | 2; 0.40; 8 | 4.14 | 3.36, but a p99.9 of 33 instead of 6 |
+| Claude Code at 25 GB/s, seeds 501 to 503 | 16; 0.35; 3 | 2.68, 2.23, 3.86 | 3.01, 2.31, 3.43 |
+| Claude Code: goodput | 8; 0.60; 4 | 0.83 | 0.94 |
+| Claude Code: goodput, rejections and longest wait | 8; 0.80; 3 | 0.39, 28%, 744 s | 0.57, 30%, 418 s |
+
+`swing` on stock servers gained nothing: 2.83 to 2.81 with a store at 0.60, and 2.76 to 2.84 with local tiers at 0.55 (4 engines, a tuning seed).
+Built-in engines keep their placement, and gave 2.42 at 0.55 and 2.51 at 0.60 on one fresh seed each, within the published ranges.
+
+The rows at 0.50 with the default threshold, and those of Claude Code on `tiered-cache`, ran at c2698e0a. Most others ran at 38d8294f or with the rule of 402cd3d2 added.
+Seed 501 at 0.55 ran on both, with 2.99 before and 2.97 at c2698e0a.
 
 ## Two quadratic costs
 

@@ -40,7 +40,8 @@ run_sweep tier swing --policies plas --seeds $three_seeds \
   --engine-presets tiered-cache tiered-cache-slow
 if [ $# -gt 0 ]; then
   run_sweep recorded "$@" --policies plas --engine-presets small-cache tiered-cache
-  sweep_store() { run_sweep store "$@" --no-finish --engine-presets shared-cache shared-cache-ssd; }
+  tier_presets="tiered-cache shared-cache shared-cache-ssd shared-cache-ssd-slow"
+  sweep_store() { run_sweep store "$@" --no-finish --engine-presets $tier_presets; }
   sweep_store "$@" --policies plas --stock-engines --promotion-thresholds-s 60 450
   sweep_store "$@" --policies fcfs thunderagent
   for swing in "$@"; do
