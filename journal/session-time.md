@@ -69,7 +69,7 @@ queue, while two thirds of the steps run with the cache under 80% full. So the e
 
 | Setup | Capacity | Obstacle, and the measurement |
 |---|---|---|
-| `shared-cache-ssd` | 0.55 of 0.62 | 82% of the overhead is in steps with a cache over 80% full. With caches at 94%, and one engine reserved, the limit is 0.57. Without the reserve, the model of late-calls had twice as many programs above 3 |
+| `shared-cache-ssd` | 0.55 of 0.62 | 82% of the overhead is in steps with a cache over 80% full. With caches at 94%, and one engine reserved, the limit is 0.57. Without the reserve, the model of late-calls had 2.4% instead of 1.4% of the short programs above 3 |
 | `shared-cache` | 0.40 | The store is too small. At 0.45 it has lost 57% of the contexts that are 340 to 480 s old, prefill is 1.6 times the minimum, and short turns recompute their history (3.35) |
 | `tiered-cache` | 0.26 | A short turn must use its own server, where a stock server runs another call's long prefill in steps of 0.2 to 0.5 s. At 0.25 the slowest 1% spent ten times their duration there, in an early version |
 | Links of 25 GB/s | Under 0.35 | A load of 100,000 tokens takes 1 s, against turns of 0.2 s. With `alone_s` floored at 2 s, the p99 is 1.7 to 2.2 |
