@@ -43,9 +43,12 @@ The baseline is a7cc75af. Synthetic histories ran through both checkers, and eac
 | Such an attempt without a line allows no charge (d3879981) | Stricter for Charge: one microsecond fails, where the baseline allowed a ceiling and failed only Rerun | A gap allows a ceiling; the host omits the line of a charged attempt |
 | Only the recompute is excused from P3 | Stricter: the baseline skipped the attempt. Of the five seeds only seed 4 recomputes, in 17 attempts | Only those attempts are charged one microsecond less |
 | The total of spare calls in `--classes`, which test_batch_fleet.py runs | As strict: it is the same quantity. The test's file and seeds are unchanged | An ended call is not subtracted; other shards' calls are added twice |
+| The recovery scenario adds up to two rounds until a recovery has crashed (60b955da) | As strict: the seeds, the first two rounds and the assertions are unchanged. Seed 1 now runs three rounds | Without crash points, four rounds end with the count 0, which the test rejects |
 
-The third could require that attempt 1 has no line. That was not tried on servers: an attempt that requests a grant
-has a line too, and its host can still return it unsent.
+The third remains looser. Exempting attempt 1 only if it has no line passed the checker's tests, but was not kept, because
+legal returns have a line too. In `--server-fleet` seed 7330000, three first attempts were returned as "another engine is faster",
+with unconfirmed service and none reported. By the source, a request that a full server queues ends likewise. These runs do not use
+`plas check`, so the false report is inferred. A strict rule needs the cause of the attempt's end in the ledger.
 
 The other changes to existing tests alter no fault test's limit, timing or seed, and add no expected failure. These assert less:
 
