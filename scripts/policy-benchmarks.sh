@@ -23,7 +23,7 @@ run_sweep baselines swing --seeds $three_seeds --policies fcfs fcfs-admission au
 run_sweep baselines swing --seeds $three_seeds --loads 0.55 0.65 \
   --policies thunderagent thunderagent-merged
 
-run_sweep models mixed-models --policies plas thunderagent --seeds 101 102 103 --loads 0.55 0.6
+run_sweep models mixed-models --policies plas thunderagent --seeds 501 502 503 --loads 0.55 0.6
 
 run_sweep batch rollouts --policies plas --seeds 301 302 303 --loads 0.6
 run_sweep stock-batch rollouts --policies plas --seeds 301 302 303 --loads 0.6 \
