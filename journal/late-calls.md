@@ -97,3 +97,21 @@ Seed 501 at 0.55 ran on both, with 2.99 before and 2.97 at c2698e0a.
 |---|---|---|
 | 50 s of scheduling passes with 38,400 held calls of 600 flooding programs | 4.4 s | 0.13 s: a program is checked, not each call |
 | Adding 400 engines to a shard; 1,600 | 0.82 s; 15 s | 0.15 s; 0.58 s: additions are applied in groups of 1/32 of the pool |
+
+## The other published rows
+
+Seed 3101 at 6fb0c1ed, on built-in engines. Sixteen of seventeen rows are within their published ranges, or at most 2% above them.
+
+| Workload | Short p99 | Workload | Short p99 |
+|---|---|---|---|
+| `equal-length` | 7.02 | `wide-fan-out` | 3.13 |
+| `flash-crowd` | 3.06 | `swing` at 0.65 | 2.77 |
+| `greedy-tenant` | 2.43 | `large-cache` | 2.72 |
+| `hour-long` | 2.32 | `tiered-cache`; `tiered-cache-slow` | 1.95; 2.01 |
+| `human-pauses` | 2.63 | mini-swe-agent | 2.41 |
+| `long-pauses` | 2.38 | Mooncake | 2.73 |
+| `mixed-speed` | 2.28 | Claude Code | 3.88 |
+| `steady` | 2.41 | Claude Code, `tiered-cache` | **3.14** |
+
+The same file gives 1.95 on 0.4.0, and 3.14 at a7cc75af, before this entry's changes. A bisection ends at two commits: 277f7ee3, which gives flooding
+tenants only spare capacity, and 7bb8be76. The loss is in the two smallest deciles of work, and the longest wait rose from 38 to 82 s. It is not fixed.
