@@ -165,3 +165,23 @@ def test_ids_without_status_are_found_across_files_and_epochs(tmp_path, seed, bo
         (tmp_path / f"{file_index:04X}").write_bytes(data)
     expected = [id_ for id_ in ids if not statuses[id_] and id_ % 2**32 > 2]
     assert list(iterate_ids_without_status(tmp_path, ids.start, ids.stop)) == expected
+
+
+async def test_zeroed_sector_is_found_after_a_restartpoint_at_a_shutdown(servers, store):
+    """The standby's cache still has the statuses."""
+    primary, standby, other = await wait_for_redundancy(servers)
+    advance_to_sector(servers, primary, 17)
+    await write_checkpoint(servers, primary, standby)
+    other.stop()  # Without a quorum, the standby is not promoted.
+    primary.stop()
+    with connect_to(servers, standby) as connection:
+
+        def make_restartpoint():
+            connection.execute("CHECKPOINT")
+            query = "SELECT FROM pg_control_checkpoint() WHERE oldest_active_xid = 0"
+            return connection.execute(query).rowcount
+
+        await wait_until(make_restartpoint)
+    zero_sector(standby)
+    context = MemberContext(servers.config, 0, standby.name, standby.data_directory)
+    assert await CommitLogScan(context, Database(context)).find_suspects(is_first=False)

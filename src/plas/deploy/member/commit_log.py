@@ -50,6 +50,19 @@ WHERE id < (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint)
 logger = logging.getLogger(__name__)
 
 
+async def _read_flushed_range(connection: psycopg.AsyncConnection[Any]) -> tuple[int, int]:
+    """Return the first ID and the end of the transactions whose statuses are in the files."""
+    previous_id = None
+    while True:
+        cursor = await connection.execute(_RANGE_QUERY)
+        [(oldest_id, unflushed_id, is_exact)] = await cursor.fetchall()
+        if is_exact or unflushed_id == previous_id:
+            return oldest_id, unflushed_id
+        # If replay has advanced `next_xid`, this makes a restartpoint. Otherwise it does nothing.
+        await connection.execute("CHECKPOINT")
+        previous_id = unflushed_id
+
+
 class CommitLogScan:
     """A transaction's status is lost if it has ended here without a commit that a peer has."""
 
@@ -66,8 +79,7 @@ class CommitLogScan:
 
     async def find_suspects(self, is_first: bool) -> bool:
         async with await self._database.connect(self._context.member, "postgres") as connection:
-            cursor = await connection.execute(_RANGE_QUERY)
-            [(oldest_id, unflushed_id, is_exact)] = await cursor.fetchall()
+            oldest_id, unflushed_id = await _read_flushed_range(connection)
             if is_first:
                 cursor = await connection.execute(_UNFLUSHED_ABORTS_QUERY, [unflushed_id])
                 self._suspect_ids.update(row.id for row in await cursor.fetchall())
@@ -75,9 +87,6 @@ class CommitLogScan:
             ids = await asyncio.to_thread(
                 list, iterate_ids_without_status(directory, oldest_id, unflushed_id)
             )
-            if ids and not is_exact:
-                rows = await (await connection.execute(_STATUS_QUERY, [ids])).fetchall()
-                ids = [row.id for row in rows if row.status == "aborted"]
         self._suspect_ids = self._suspect_ids.union(ids) - self._aborted_ids
         return bool(self._suspect_ids)
 
