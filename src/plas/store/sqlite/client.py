@@ -209,6 +209,7 @@ class _Channel:
 
     async def _get_connection(self) -> rpc.Connection:
         async with self._connection_lock:
+            self._raise_if_closed()
             if self._connection is None or not self._connection.is_open:
                 try:
                     self._connection = await rpc.connect(
@@ -223,10 +224,13 @@ class _Channel:
                         f"cannot connect to the store at {self._address}: {error!r}"
                     ) from error
                 self._send_ping(self._connection)
-            if self._is_closed:
-                self._connection.close()
-                raise StoreUnavailableError(f"the client of the store at {self._address} is closed")
+                self._raise_if_closed()
             return self._connection
+
+    def _raise_if_closed(self) -> None:
+        if self._is_closed:
+            self.close()  # A connection can have been established since.
+            raise StoreUnavailableError(f"the client of the store at {self._address} is closed")
 
     def _send_ping(self, connection: rpc.Connection) -> None:
         # Counting ticks, not elapsed time, keeps a pause of this process from causing a timeout.
