@@ -59,6 +59,13 @@ The other changes to existing tests alter no fault test's limit, timing or seed,
 | test_deadlines.py | Two tests were deleted with their mechanisms, and several fill their engines further, for the policy in [late-calls](late-calls.md). The test of the bound keeps its limit and gained local tiers |
 | test_session_programs.py | The tests of rebuilt forwarding records replaced three tests of a lost record. Those still pass on the current source |
 
+### A former primary's unwritten statuses
+
+c4edbb39 let `test_former_primary_does_not_suspect_the_statuses_that_it_has_yet_to_write` pass whether or not its setup had reached the state
+that it tests. That was **weaker**: with `_read_flushed_range` returning its first range, the rewrite passed 10 of 12 runs, and the
+earlier test none of 4. A peer's restartpoint usually ends the state after the first demotion. The test again repeats the demotion until the
+state holds, and now starts that member without its own scan. It passed 8 of 8 runs, and failed 8 of 8 with the mutation.
+
 ## Growth with the default settings
 
 No program waited over 616 s, so P5 held. Single calls missed the target `progress_bound_s` of 900 s in two

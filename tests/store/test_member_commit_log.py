@@ -24,6 +24,13 @@ pytestmark = pytest.mark.anyio
 SECTOR_BYTES = 512
 IDS_PER_SECTOR = 4 * SECTOR_BYTES
 ROW = ("a", ProgramStatus.DORMANT, b"state")
+MEMBER_WITHOUT_SCAN = """
+import runpy
+from unittest.mock import AsyncMock
+from plas.deploy.member.commit_log import CommitLogScan
+CommitLogScan.find_suspects = AsyncMock(return_value=False)
+runpy.run_module("plas", run_name="__main__")
+"""
 
 
 @pytest.fixture
@@ -110,11 +117,13 @@ async def test_sector_that_is_zeroed_on_a_running_standby_rules_out_its_promotio
     assert "promoting at" not in damaged.log_path.read_text().partition("caught up")[2]
 
 
-async def demote_primary(servers, store):
-    """Return the former primary and the new one, once the former has replayed a checkpoint."""
+async def demote_primary(servers, store, batch_number):
+    """Return the former primary, the new one, and whether the former has made a restartpoint."""
     former_primary, *_ = await wait_for_redundancy(servers)
     former_primary.stop()
-    await commit_batch(store, 2)
+    await commit_batch(store, batch_number)
+    # The member's own scan would request a restartpoint.
+    former_primary.command[1:3] = ["-c", MEMBER_WITHOUT_SCAN]
     former_primary.start()
     primary, *_ = await wait_for_redundancy(servers)
     with connect_to(servers, primary) as connection:
@@ -122,19 +131,26 @@ async def demote_primary(servers, store):
         connection.execute("CHECKPOINT")
         for statement in ("CREATE TABLE dropped ()", "DROP TABLE dropped"):
             connection.execute(statement)  # The replay of the second writes `pg_control`.
-    query = """SELECT FROM pg_control_checkpoint()
+    query = """SELECT oldest_active_xid <> 0 FROM pg_control_checkpoint()
                WHERE split_part(next_xid, ':', 2)::bigint > %s"""
     with connect_to(servers, former_primary) as connection:
         await wait_until(lambda: connection.execute(query, [committed_id]).rowcount)
-    return former_primary, primary
+        [(has_restartpoint,)] = connection.execute(query, [committed_id])
+    return former_primary, primary, has_restartpoint
 
 
 async def test_former_primary_does_not_suspect_the_statuses_that_it_has_yet_to_write(
     servers, store
 ):
     """Its last restartpoint is its shutdown, but replay advances `next_xid` in `pg_control`."""
-    # The member's own scan can meet that state first, and then ends it with a restartpoint.
-    former_primary, primary = await demote_primary(servers, store)
+    # A peer's first comparison of zeroed pages can request a restartpoint, which ends that state.
+    for batch_number in range(2, 10):
+        former_primary, primary, has_restartpoint = await demote_primary(
+            servers, store, batch_number
+        )
+        if not has_restartpoint:
+            break
+    assert not has_restartpoint
     context = MemberContext(servers.config, 0, former_primary.name, former_primary.data_directory)
     database = Database(context)
     scan = CommitLogScan(context, database)
@@ -142,7 +158,6 @@ async def test_former_primary_does_not_suspect_the_statuses_that_it_has_yet_to_w
     async with await database.connect(context.members[primary.name], "postgres") as peer:
         await scan.compare_suspects(peer, lambda: True)
     assert not scan.is_damaged
-    assert not has_found_damage(former_primary)
 
 
 @pytest.mark.parametrize("seed", range(5))
