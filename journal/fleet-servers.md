@@ -79,3 +79,33 @@ No shard lacked slots in any of the 6,000 plans of the run `1, 1, 1, 0; 2` above
 - **An engine without a lease stayed suspended** when a healthy shard joined it. A test of a failed cell found that.
 - **A host forgot a cell's epochs** with its connection. After a recovery, that cell repeated them, and the host obeyed none of its owners.
 - **The check for work without a lease saw nothing,** because the ledger dates such work back to the end of the lease.
+
+## The thresholds in 0.5.0
+
+| Rule | When | Takes |
+|---|---|---|
+| Every shard has an engine with the model's longest context | A shard lacks one, so it borrows the least shared | 1 to 2 s |
+| A shard has enough engines for its calls of each variant | It has had such calls in the last 30 s, and too few engines that list the name, or none with their longest context | 1 to 2 s for each |
+| An overloaded shard borrows spare engines | Its calls exceed its engines' slots or 70% of their caches, and an engine that can hold them has free capacity and less than a quarter of that load, or two thirds if the shard lacks slots | 1 to 3 s |
+| A shard with a batch backlog borrows idle engines | The rule above counts only interactive calls, and then applies again to the calls of both classes | 1 to 3 s |
+| A loan ends | Without it, the borrower is at most half full, or has at most 1.25 times the load of that engine, both with and without batch calls | 30 s from its start |
+| Primary engines follow the hash slots | A shard's total speed has been short of its share for 10 s, by more than another's is, plus 1.2 times the speed of an engine. For real servers, add a fifth of that share | 10 s |
+| An engine returns to its host's cell | That leaves the shards as balanced | 1 s |
+| The engines of a failed cell join another | None of an engine's shards has given it a lease for 4 s | 13 s from the failure |
+
+A shard that gives up a primary engine keeps it as a loan, so its programs keep their cached contexts for a while. When a loan ends,
+the engine finishes that shard's calls. A resize moves primary engines at once, and only within a cell or back to their own.
+
+On a shared engine:
+
+- **Each call runs under the lease of its own shard.** A failed shard's calls pause, or finish on a real server, and its next owner adopts them.
+- **Each shard has a fraction,** in proportion to its slots of active programs per engine, plus one.
+  It gets that part of the engine's time for promoted calls, so the progress bound holds for all shards together.
+- **Each class divides its own limits** in the same way, by its own slots. One shard's batch programs therefore take no slot, cache or admission from
+  another's interactive programs. Half of the free slots are divided equally, so a quiet shard can admit a burst.
+- **A shard can use what the others leave.** It can always fill its fraction of the engine's slots and cache, and more while the
+  others use less than theirs. The engine orders the calls of all shards by priority.
+- **A shard prefers its primary engines** for a call without a cached context.
+
+A host connects to its own cell, and to another only while a shard there has one of its engines. A host that cannot reach a cell is
+passed over for 30 s.

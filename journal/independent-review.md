@@ -356,7 +356,7 @@ stores lost power. `remote_text` then had five partitions and six power losses o
 | `python -m tests.fault_simulation --first-seed 200000 --seeds 20000` | `d171570` | 368,969 | |
 | `plas chaos --store postgres --seed 136`, with its data on tmpfs | `d171570` | 44 | 163,780 |
 | The same with `--seed 111`, on disk | `14fc343` | 44 | 183,187 |
-| The three [stall runs](../docs/promises.md#stalls) | `14fc343` | 52 | 578,376 |
+| The three [stall runs](promises.md#stalls-at-6b4e3cdf) | `14fc343` | 52 | 578,376 |
 
 One pause of a scheduler stalled probes for 6.0 s, and one replica with an empty disk for 2.1 s.
 Neither cause was examined. `large_programs 260` delays the other tenant by 6.9 s at `14fc343` and
@@ -449,7 +449,7 @@ they last 20 minutes. Every prompt arrived intact, and every restore was complet
 
 **The two runs with the default log failed the last check**, that retention removes all text: outputs
 of 43 and 48 programs, and one prompt, remained. The check searched 5.5 minutes after those programs'
-last calls, but the log [keeps text for about 20](../docs/store.md#schema). In SQLite all of it
+last calls, but the log [keeps text for about 20](../docs/store.md#size). In SQLite all of it
 was in the log; the query for PostgreSQL's tables gave no output. Both data directories were then
 restarted with the small log and no retention, and had no text left after 30 s. The check now waits
 for the log's lifetime, and passes with the default log at `14fc343`. Deleted text used to leave

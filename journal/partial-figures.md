@@ -30,3 +30,16 @@ of each shard. A list of all 50,000 would delay the resize that ends the overloa
 **Shared engines.** Three figures were wrong. An engine's row had only its primary shard's calls. Utilization was limited to 1 per
 shard, although a shard can exceed its fraction, and was weighted by the current fractions: shards now report their mean
 service and capacity. A hung host's engines could count as missing in its cell and as unresponsive in another.
+
+## What the dashboard counts in 0.5.0
+
+An engine's speed is relative to the median of its model's engines, and it is `slow` below 50%. A real server's speed is measured, and does not fall
+with its load as its tokens per second do. Its errors are the attempts that it failed or lost in the last 5 minutes, also if a retry succeeded.
+
+Select a program, or look up its ID, to see where its time went, in all of its models. A call's row has the sum of each phase over all
+of its attempts, also across takeovers and resizes. A resize moves the rejections of each shard's last 2,000 rejected programs.
+A timeline is partial if it omits an outage of over 30 s, or can lack earlier rejections: those of a program
+that its shard first sees within 5 minutes after a takeover or resize.
+
+An engine counts once, in its primary shard, and its row has the calls of all shards. A program counts as
+live in each of its models. Its admission and slowdown count in the model of its first call.

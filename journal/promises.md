@@ -190,3 +190,28 @@ longest stall, 1.46 s, began 2.7 s after its fault, along with stalls of most ot
 
 A shorter detection would give 0.1 to 0.2 s. It was not tried: a false failover resends every open request,
 just when a gateway is overloaded.
+
+## Stalls at 6b4e3cdf
+
+These runs shared a busy 32-core VM, and had no violation. Without a fault, the stall was up to 1.3 s.
+
+```sh
+plas chaos --store postgres --seed 951 --time-scale 8 --warmup-s 120 --gap-s 1 --faults 'gateway-*,scheduler-*,engine-*'
+plas chaos --seed 952 --time-scale 8 --warmup-s 240 --fault-count 6 --faults primary-pause,scheduler-restart,scheduler-partition
+plas chaos --store postgres --seed 953 --gap-s 1 --faults 'primary-*,replica-*,store-slow-disk,cluster-restart'
+```
+
+| Fault | Count | Longest stall, wall s | Target |
+|---|---|---|---|
+| Gateway killed, paused, cut off or slow | 7 | **1.5** if slow; otherwise 0.7 | 1 |
+| Scheduler killed | 5 | 1.3 | 3 |
+| Scheduler paused, cut off or slow | 10 | 5.4 | 6 |
+| Engine host killed | 2 | 1.7 | 3 |
+| Engine host paused, cut off or slow | 5 | 4.2 | 6 |
+| Standby lost, paused or cut off, or with a full, empty or slow disk | 10 | 0.5 | 1 |
+| Primary lost, paused or cut off, or with a full, empty or old disk | 10 | 3.3 | 5 |
+| Primary with a slow disk | 1 | 2.4 | 10 |
+
+Two primaries killed in succession took 7.4 s, a restart of every process 15 s, `store-slow-disk` 18 s and
+`replica-old-disk` 37 s. A paused SQLite store stalls every program until it resumes.
+At 1,200 calls/s, a former primary needs up to 3 minutes to rejoin.

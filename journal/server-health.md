@@ -39,3 +39,24 @@ vLLM does not report how many requests it runs. A request counts as queued if ot
 becomes the number that decode. The first version counted only the prefills still pending, and
 returned requests that were merely behind 27 cold prompts. The count rises by a quarter whenever all
 slots decode, from 30 s after a decrease.
+
+## The rules in 0.5.0
+
+The manual states the outcomes. These are the conditions behind them.
+
+- After a result, the adapter checks the model in `/v1/models` on a connection that is newer than the request's, with a timeout of 3 s.
+  Concurrent results share that check, and a stream needs none if a periodic one has succeeded since its first output.
+- A failed probe of `/v1/models` also starts a test. llama.cpp gets the test request only if its cache is sure to have room, and is otherwise
+  tested with `/v1/models`. A generic server is tested at its first rejection, and again every 60 s. A suspected server whose last request
+  ends leaves the fleet, and rejoins when it completes a request.
+- The 5 s after which a call without a slot returns to its shard double with each attempt. Promoted calls prefer servers that long streams
+  do not fill. A preemption counts only the attempts that a server has run.
+- Calls that have been through six crashes run one at a time until they are due for promotion. From the twelfth on, each crash restarts that
+  wait, and one that such calls share doubles it instead of counting.
+- A call that gets 429 or 503 fails only after five attempts in which no other rejected call has completed.
+- The deadline for an uncounted request with a `max_tokens` applies only if the load reports show that nothing runs, and cover all replicas
+  behind the URL.
+- A rejected request's prefill is that of its duration less one step. A running request's service is updated every 5 s.
+- Over `https`, requests reuse connections, so a stream ends only at its next read.
+- If a server's context exceeds `limits.context_tokens`, a prompt that can reach that limit first goes to `/tokenize`. That count serves the
+  program's later calls on the same host, while their tools and options stay the same.

@@ -56,3 +56,23 @@ Neither gave a wrong answer: one crashed the scheduler and one stopped progress.
 In the first run of 20,000 seeds, seed 8278 failed because the test was wrong: a deletion was committed, its
 reply was lost, and the tombstone's missing total counted as an overcharge. The corrected test requires that the
 deletion was requested, and still checks that program's results and reruns. A second model checked the change.
+
+## Timeouts and limits in 0.5.0
+
+Up to six commits are in flight, and each is repeated until its outcome is
+known. A busy scheduler spaces their starts by their mean duration, within 2 to 12 ms, and further as it nears a whole core. One with real servers spaces them by 12 ms.
+Each cycle handles at most 128 requests, and pings and host reports pass the others.
+
+Engines work only under a lease of 3.5 s, or 1 s after the connection closes. An owner renews
+leases only while the store has answered it within 3 s, because it can otherwise have a successor.
+
+The owner declares a host lost after 4 s of silence, which after an early takeover count from the end of the former
+owner's 3 s. It waits only 1.5 s if the host has closed the connection. A reset does not prove that, so each host also
+keeps an idle connection, which its exit closes in order. An owner that hears no host at all declares one lost only if
+that host's calls are all cancelled, or a resize waits for one of them.
+
+A real server's attempt with a started stream stays open for 30 s of silence, unless its host has closed the connection.
+The host's engines leave the shard meanwhile, and return with its next snapshot.
+
+Idle programs keep at least an eighth of `limits.live_programs_per_engine`, and the least recently used leave first, batch programs before others while they are the majority.
+An engine that has left still counts for 5 minutes, so a restart evicts no program.

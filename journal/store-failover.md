@@ -112,3 +112,30 @@ stall. From Patroni's logs of `plas chaos --faults primary-restart`, with the wh
 In PostgreSQL 18, `pg_rewind` copies every file that is not a relation in full, so all of `pg_wal`. A
 lower `max_wal_size` should shorten three of the steps, at the price of more checkpoints; it was not tried.
 Counting the member before it has caught up would break the election rule.
+
+## Events in 0.5.0
+
+The manual merges these rows.
+
+| Event | What happens |
+|---|---|
+| A standby is lost or slow, or the link between two members is cut | Commits continue |
+| The primary is lost, paused or cut off for 2 s, its disk is full, or its WAL reaches no standby for 5 s | A standby takes over |
+| PostgreSQL crashes, or one of its backends does | It restarts as a standby; after a primary's crash, an election follows |
+| While one member is down, another one's PostgreSQL or etcd crashes, its disk is full for a while, or it restarts after SIGTERM | Commits resume. SIGTERM can take 20 s longer. For a crash of the primary's PostgreSQL, the first member must have been gone for 2 s, or for 15 s if it went silent |
+| While one member is down, another one is killed, loses power or crashes during its promotion, or is stopped with a full disk | Commits stop until all three run |
+| The primary reads a damaged page, or cannot read a file | A standby takes over. The member keeps its data until then, and copies the new primary's |
+| That happens while another member is empty | The primary sends its remaining WAL to the standby, which takes over. Once the empty member has caught up, the damaged one copies the data too, which needs free space for a second database |
+| A member finds zeroed data | It copies the primary's data; a primary first lets a standby take over |
+| For 3 s, the primary's flushes take over 0.25 s and five times as long as on both standbys | A standby takes over, unless its own disk is slow too |
+| A member returns with an old or empty disk, or as a new machine under the same `host` | It catches up, or copies the primary's data |
+| A second member is lost or restarts before the first has caught up | Commits stop until all three run |
+| A member cannot start because of a damaged `pg_control`, checkpoint record or page | It counts as empty, and copies the primary's data |
+| A member cannot start for another reason, and the election needs all three | Commits stop until you repair it or empty its directory |
+| Two disks are old, empty or damaged at once | Acknowledged commits can be lost |
+
+| Scan | Runs at each start of PostgreSQL, and | A promotion |
+|---|---|---|
+| `pg_xact` | Every 10 s, and before a promotion | Goes to another member, which first receives the damaged one's WAL |
+| The last 1 MiB of each table, index and catalog | Every minute | Waits up to 5 s for the scan at the start |
+| All of their pages | Every hour, with a fifth of the disk's time | Likewise |

@@ -21,7 +21,7 @@ from tests.prompts.sdk_types import SCALAR_SAMPLES, iterate_fields
 
 server, server_cluster = conftest.server, conftest.server_cluster
 
-API_PAGE = (Path(__file__).parents[2] / "docs/api.md").read_text()
+TRANSLATION_PAGE = (Path(__file__).parents[2] / "docs/translation.md").read_text()
 USER = {"role": "user", "content": "task"}
 FUNCTIONS = [{"name": name, "parameters": {}} for name in SCALAR_SAMPLES[str]]
 TOOLS = {
@@ -52,7 +52,7 @@ IGNORED_FIELDS = """
     input<*>.id input<*>.status input<*>.execution
     input<function_call_output>.name input<function_call_output>.namespace
 """.split()  # noqa: SIM905
-"""Patterns of paths. The section "Ignored fields" of docs/api.md names each field."""
+"""Patterns of paths. The section "Ignored fields" of docs/translation.md names each field."""
 OTHER_FIELDS = {
     "model": "selects the servers",
     "store": "selects whether the prompt is kept",
@@ -118,6 +118,6 @@ def test_no_field_is_dropped_silently(server, server_cluster, api, request_type)
 
 
 def test_each_ignored_field_is_documented():
-    section = API_PAGE.partition("### Ignored fields")[2].partition("\n#")[0]
+    section = TRANSLATION_PAGE.partition("## Ignored fields")[2].partition("\n#")[0]
     names = {pattern.rpartition(".")[2] for pattern in IGNORED_FIELDS} - {"*"}
     assert [name for name in names if f"{name}`" not in section] == []
