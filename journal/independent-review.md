@@ -94,7 +94,7 @@ The stock load has a second model, and moves an alias every 20 s.
 | `stock_clients --store postgres`, 956, with a restore | 28 | 6 | 4,225 | 0 |
 | `local`, 957: SQLite, killed on 0.2.0, upgraded, and then resized | 24 | 2 | 17,323 | 0 |
 | `local`, 958: PostgreSQL, killed on 0.1.0, and upgraded | 24 | 0 | 16,207 | 0 |
-| `plas chaos`, 951 to 953, whose stalls are in promises.md | 56 | 0 | 471,164 | 0 |
+| `plas chaos`, 951 to 953, whose stalls are in [promises](promises.md#stalls-at-6b4e3cdf) | 56 | 0 | 471,164 | 0 |
 | `tests.fault_simulation --server-fleet`, 100 seeds from 950000 | | 197 | | 0 |
 | The same with `--fleet`, from 960000 | | 194 | | 0 |
 | `stock_vllm`, `edge_cases`, and `upgrade` from 0.2.0 | | | | 0 |
