@@ -45,7 +45,7 @@ The baseline is a7cc75af. Synthetic histories ran through both checkers, and eac
 | The total of spare calls in `--classes`, which test_batch_fleet.py runs | As strict: it is the same quantity. The test's file and seeds are unchanged | An ended call is not subtracted; other shards' calls are added twice |
 | The recovery scenario adds up to two rounds until a recovery has crashed (60b955da) | As strict: the seeds, the first two rounds and the assertions are unchanged. Seed 1 now runs three rounds | Without crash points, four rounds end with the count 0, which the test rejects |
 
-The third remains looser. Exempting attempt 1 only if it has no line passed the checker's tests, but was not kept, because
+The third stayed looser until the [ledger recorded returns](#overcharges-on-real-servers). Exempting attempt 1 only if it has no line passed the checker's tests, but was not kept, because
 legal returns have a line too. In `--server-fleet` seed 7330000, three first attempts were returned as "another engine is faster",
 with unconfirmed service and none reported. By the source, a request that a full server queues ends likewise. These runs do not use
 `plas check`, so the false report is inferred. A strict rule needs the cause of the attempt's end in the ledger.
@@ -58,6 +58,20 @@ The other changes to existing tests alter no fault test's limit, timing or seed,
 | `test_idle_programs_leave_memory_least_recently_used_first` | It still checks which program is evicted, but not the order of the others, which the shard no longer keeps |
 | test_deadlines.py | Two tests were deleted with their mechanisms, and several fill their engines further, for the policy in [late-calls](late-calls.md). The test of the bound keeps its limit and gained local tiers |
 | test_session_programs.py | The tests of rebuilt forwarding records replaced three tests of a lost record. Those still pass on the current source |
+
+### Overcharges on real servers
+
+`plas check` reported an overcharge for 40 of 930,000 programs in the [runs with 4,000 servers](time-budget.md#the-promises). Their ledgers
+were not kept, so the cause was reproduced instead. Both causes were faults of the checker.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| A client that leaves before the first output never learns its call's ID. The open call's grant is in the total | A paused server and such a client gave the same message, "92544475 exceeds the 431 in the ledgers plus 0". The total then fell to 745, which is the ledger's sum | A total records its open calls, and the second read waits for them |
+| A cancelled call was allowed one lost attempt | Two of the zone loss's three reports had two | A result records `attempt_count` |
+
+The ledger's `returned_us` replaces `displaced_us`. It marks each attempt that an adapter returns before its first token, with the
+most work that it has not reported. Any other attempt before a call's first work now needs a fault, as on simulated engines, and a
+returned one is allowed that work instead of its ceiling.
 
 ### A former primary's unwritten statuses
 

@@ -211,7 +211,7 @@ def test_first_attempt_is_not_lost_without_a_fault():
 @pytest.mark.parametrize(("excess_us", "expected"), [(0, []), (1, ["overcharge"])])
 def test_displacement_excuses_a_retry_and_its_own_bound(reported_us, excess_us, expected):
     run, last_line = Run(), build_line(5.5, "b", reported_us)
-    last_line.displaced_us = 700
+    last_line.returned_us = 700
     run.ledger[2:] = [build_line(5.0, "b", reported_us)] * bool(reported_us)
     run.ledger += [last_line, build_line(6.0, "b", 2000, attempt=2)]
     run.set_final_total(4700 + reported_us + excess_us)
@@ -259,20 +259,59 @@ def test_cancelled_call_without_a_line_is_charged_only_if_a_host_is_lost(target,
     assert run.list_failed_checks() == expected
 
 
-@pytest.mark.parametrize(("ceiling_us", "expected"), [(GRANT_US, []), (0, ["rerun"])])
-def test_only_a_server_returns_an_unstarted_call_without_a_fault(ceiling_us, expected):
+def add_server_line(run, call_id, attempt, returned_us=None):
+    """Add the line of a real server's attempt that has reported no work."""
+    line = build_line(4.5, call_id, 0, attempt)
+    line.ceiling_us, line.returned_us = 50 * GRANT_US, returned_us
+    run.ledger.append(line)
+
+
+@pytest.mark.parametrize(
+    ("returned_us_by_attempt", "excess_us", "expected"),
+    [
+        ({1: 0, 2: 0}, 0, []),
+        ({1: 0, 2: 0}, 1, ["overcharge"]),
+        ({1: 0, 2: 700}, 700, []),
+        ({1: 0, 2: 700}, 701, ["overcharge"]),
+        ({}, 0, ["rerun"]),
+        ({1: 0}, 0, ["rerun"]),
+        ({1: 0, 2: None}, 0, ["rerun"]),
+    ],
+)
+def test_attempts_before_a_server_s_first_work_need_a_return_or_a_fault(
+    returned_us_by_attempt, excess_us, expected
+):
     run = Run()
     for line in run.ledger[2:]:
-        line.attempt, line.ceiling_us = 2, ceiling_us
+        line.attempt, line.ceiling_us = 3, GRANT_US
+    for attempt, returned_us in returned_us_by_attempt.items():
+        add_server_line(run, "b", attempt, returned_us)
+    run.set_final_total(4000 + excess_us)
     assert run.list_failed_checks() == expected
 
 
-@pytest.mark.parametrize(("excess_us", "expected"), [(0, []), (1, ["overcharge"])])
-def test_call_that_a_server_returns_unsent_is_not_charged(excess_us, expected):
+@pytest.mark.parametrize("line_count", [1, 2])
+@pytest.mark.parametrize(
+    ("has_outage", "grant_count", "expected"),
+    [(True, 101, []), (True, 103, ["overcharge"]), (False, 100, ["overcharge"])],
+)
+def test_cancelled_call_is_charged_for_each_attempt_that_a_fault_has_cost(
+    line_count, has_outage, grant_count, expected
+):
+    run, result = Run(), build_result(22.0, "c", 3, status="cancelled")
+    result.attempt_count = 2
+    run.add_call_c(result)
+    for attempt in range(1, line_count + 1):
+        add_server_line(run, "c", attempt)
+    run.records += [Outage("kill", "host-0", 20.5, 21.0, ("host-0/",))] * has_outage
+    run.records.append(Total(24.0, *KEY, 23.0, 4000 + grant_count * GRANT_US))
+    assert run.list_failed_checks() == expected
+
+
+@pytest.mark.parametrize(("open_call_count", "expected"), [(1, []), (0, ["overcharge"])])
+def test_total_has_the_grant_of_an_open_call_that_the_history_lacks(open_call_count, expected):
     run = Run()
-    for line in run.ledger[2:]:
-        line.attempt, line.ceiling_us = 2, GRANT_US
-    run.set_final_total(4000 + excess_us)
+    run.records.append(Total(12.0, *KEY, 11.0, 4000 + GRANT_US, open_call_count))
     assert run.list_failed_checks() == expected
 
 

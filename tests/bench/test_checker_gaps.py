@@ -1,15 +1,20 @@
 """`plas check` on histories with rejections, abandoned calls, outages and several tenants."""
 
+import httpx
 import pytest
 
+from plas.bench.checker.reread import reread_history
 from plas.bench.history import (
     Abandoned,
     Bounds,
     Failure,
+    HistoryWriter,
     Outage,
     Pending,
+    Result,
     Stall,
     Submitted,
+    Total,
     read_history,
 )
 from plas.bench.workload import WorkloadCall, WorkloadProgram, write_workload
@@ -126,3 +131,20 @@ def test_long_unstreamed_call_without_a_ledger_needs_a_reread(reread_records, ex
     run = Run(ledger=None)
     run.add_call_c(Abandoned(20.0 + 2 * BOUND_S, *KEY, "c"), *reread_records)
     assert run.list_failed_checks() == expected
+
+
+@pytest.mark.anyio
+async def test_reread_records_the_open_calls_that_the_history_lacks(tmp_path):
+    history_path, output_path = tmp_path / "history.jsonl", tmp_path / "reread.jsonl"
+    with HistoryWriter(history_path) as history:
+        history.write(Submitted(0.0, "default", "p", "known"))
+    with LocalCluster(tmp_path / "data", "--engines", 1, *PROCESS_ARGUMENTS) as cluster:
+        for call_id, token_count, wait_s in (("known", 1, 60), ("unknown", 200_000, 0)):
+            body = {"messages": [{"role": "user", "content": call_id}], "max_tokens": token_count}
+            url = f"{cluster.url}/v1/programs/p/calls/{call_id}?wait_s={wait_s}"
+            httpx.put(url, json=body | {"ignore_eos": True}, timeout=90).raise_for_status()
+        await reread_history([history_path], [cluster.url], output_path, 5.0)
+    records = list(read_history(output_path))
+    assert [record.attempt_count for record in records if isinstance(record, Result)] == [1]
+    assert {record.call_id for record in records if isinstance(record, Pending)} == {"unknown"}
+    assert {record.open_call_count for record in records if isinstance(record, Total)} == {1}

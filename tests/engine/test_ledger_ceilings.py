@@ -8,7 +8,8 @@ import pytest
 from plas.bench.checker.evidence import Evidence, read_ledgers
 from plas.bench.history import Bounds, Submitted
 from plas.engine.host.ledger import Ledger
-from plas.protocol.engines import EngineSpec, Finished, Progress
+from plas.protocol.engines import SERVER_QUEUE_CAUSE, EngineSpec, Finished, Progress
+from plas.protocol.priority import ABORT_CAUSE
 
 
 @pytest.mark.parametrize("is_server", [True, False])
@@ -30,18 +31,24 @@ def test_ledger_has_the_highest_ceiling_of_a_server_attempt(tmp_path, is_server)
 
 
 @pytest.mark.parametrize(
-    ("outcome", "unconfirmed_us", "expected"),
-    [("aborted", 0, []), ("aborted", 300, [500]), ("lost", 0, [500])],
+    ("outcome", "cause", "unconfirmed_us", "expected"),
+    [
+        ("aborted", ABORT_CAUSE, 0, []),
+        ("aborted", ABORT_CAUSE, 300, [(500, None)]),
+        ("lost", "", 0, [(500, None)]),
+        ("aborted", SERVER_QUEUE_CAUSE, 0, [(500, 0)]),
+        ("errored", "HTTP 500", 300, [(500, 300)]),
+    ],
 )
-def test_attempt_without_service_has_a_line_if_it_is_charged(
-    tmp_path, outcome, unconfirmed_us, expected
+def test_attempt_without_service_has_a_line_if_it_is_charged_or_returned(
+    tmp_path, outcome, cause, unconfirmed_us, expected
 ):
     dispatch = Mock(tenant="t", program_id="p", call_id="c", attempt=1, ceiling_us=500)
     group = Mock(dispatches={7: dispatch}, measure_suspension_s=lambda now: 0.0)
     ledger = Ledger(tmp_path, "host", 1, Mock(get_time=lambda: 0.0))
     ledger.engine_specs[0] = EngineSpec(0, "host/0", 1000, is_server=True)
-    report = Finished(0, 7, 0, 0, 0, outcome, "", b"", "", 0, 0.0, 0.0, 0.0)
+    report = Finished(0, 7, 0, 0, 0, outcome, "", b"", cause, 0, 0.0, 0.0, 0.0)
     report.unconfirmed_service_us = unconfirmed_us
     ledger.record_reports(group, [report, report], 0.0)
     ledger.close()
-    assert [line.ceiling_us for line in read_ledgers([tmp_path])] == expected
+    assert [(line.ceiling_us, line.returned_us) for line in read_ledgers([tmp_path])] == expected

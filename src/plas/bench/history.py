@@ -107,6 +107,8 @@ class Result(CallEvent):
     """Bounds the grant of a lost attempt. One result of a call needs it."""
     model: str = ""
     """The model that has run the call. Empty if the API does not report it."""
+    attempt_count: int = 0
+    """0 if the API does not report it."""
 
 
 class Streamed(CallEvent):
@@ -133,6 +135,8 @@ class Total(Event):
 
     sent_at: float
     service_us: int
+    open_call_count: int = 0
+    """`service_us` includes the grants of those calls, which the history can lack."""
 
 
 AnyEvent = Submitted | Pending | Result | Streamed | Failure | Abandoned | Total

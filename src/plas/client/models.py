@@ -94,6 +94,7 @@ class Program(msgspec.Struct):
     call_count: int
     attained_service: AttainedService
     service_class: str = "interactive"
+    open_calls: list[Call] = []
 
 
 class Cell(msgspec.Struct):

@@ -8,6 +8,9 @@ import msgspec
 WAIT_TIMEOUT_CAUSE = "wait_timeout"
 """The `finish_reason` with which an engine aborts an attempt that has had no token for
 `promotion_threshold_s` and is not promoted. The shard then promotes the call."""
+ABORT_CAUSE = "aborted"
+"""The cause with which a real server's attempt ends if its shard has sent `Abort`."""
+
 PREEMPTED_CAUSE = "preempted"
 """The `finish_reason` of an attempt whose slot on a real server goes to a promoted call. Its wait
 restarts, because an unstreamed request reports none of the tokens that it has generated."""

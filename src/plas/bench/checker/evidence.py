@@ -46,7 +46,7 @@ class LedgerLine(msgspec.Struct, gc=False):
     decode_tokens: int
     service_us: int
     waited_s: float = 0.0
-    displaced_us: int = 0
+    returned_us: int | None = None
     ceiling_us: int = 0
 
 
@@ -79,8 +79,8 @@ class CallLog(msgspec.Struct, gc=False):
     streams: list[Streamed] = []
     failures: list[Failure] = []
     attempts: list[AttemptLog] = []
-    displaced_us: dict[int, int] = {}
-    """By the number of each displaced attempt, the most work that it has not reported."""
+    returned_us: dict[int, int] = {}
+    """By the number of each attempt that an adapter has returned, its most unreported work."""
     ceilings_us: dict[int, int] = {}
     """By the number of each attempt on a real server, its highest `LedgerLine.ceiling_us`."""
     abandoned_at: float | None = None
@@ -113,6 +113,11 @@ class CallLog(msgspec.Struct, gc=False):
         times = [result.at for result in self.results[:1]]
         times += [stream.at for stream in self.streams if stream.is_complete]
         return min(times, default=None)
+
+    def count_attempts(self) -> int:
+        numbers = [attempt.number for attempt in self.attempts]
+        numbers += (result.attempt_count for result in self.results)
+        return max([0, *numbers, *self.ceilings_us])
 
     def get_sequence(self) -> int:
         return max((result.sequence for result in self.results), default=0)
@@ -290,9 +295,9 @@ class Evidence:
         if has_new_ceiling := line.ceiling_us > call.ceilings_us.get(line.attempt, 0):
             call.ceilings_us[line.attempt] = line.ceiling_us
             self.max_ceiling_us = max(self.max_ceiling_us, line.ceiling_us)
-        if line.displaced_us:
-            call.displaced_us[line.attempt] = line.displaced_us
-        if line.displaced_us or has_new_ceiling:
+        if line.returned_us is not None:
+            call.returned_us[line.attempt] = line.returned_us
+        if line.returned_us is not None or has_new_ceiling:
             earlier = (item.get_service_us() for item in attempts if item.number == line.attempt)
             if line.service_us <= max(earlier, default=0):
                 return

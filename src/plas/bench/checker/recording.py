@@ -24,7 +24,10 @@ class ProgramRecorder:
         if call.is_final:
             digest, sequence = compute_digest(call.text), call.sequence or 0
             counts = (usage.output_tokens, sequence, usage.prompt_tokens)
-            self.history.write(Result(*key, call.status, digest, *counts, model=call.model or ""))
+            model = call.model or ""
+            self.history.write(
+                Result(*key, call.status, digest, *counts, model, call.attempt_count)
+            )
         else:
             self.history.write(Pending(*key, usage.output_tokens))
 
@@ -43,13 +46,16 @@ class ProgramRecorder:
         reply = self.client.get_call(self.program_id, call_id, wait_s)
         return await self.record_reply(call_id, reply)
 
-    async def record_total(self) -> None:
+    async def record_total(self) -> list[Call]:
+        """Return the program's open calls."""
         sent_at = time.time()
         try:
             program = await self.client.get_program(self.program_id)
-            service_us = program.attained_service.service_us
+            service_us, open_calls = program.attained_service.service_us, program.open_calls
         except ApiError as error:
             if error.status != HTTPStatus.NOT_FOUND:
                 raise
-            service_us = 0
-        self.history.write(Total(time.time(), self.tenant, self.program_id, sent_at, service_us))
+            service_us, open_calls = 0, []
+        key = (time.time(), self.tenant, self.program_id)
+        self.history.write(Total(*key, sent_at, service_us, len(open_calls)))
+        return open_calls

@@ -28,11 +28,15 @@ async def reread_program(recorder: ProgramRecorder, call_ids: set[str], deadline
                 recorder.record_call(result)
                 call_ids.discard(result.call_id)
             sequence = page[-1].sequence or 0
-    for call_id in sorted(call_ids):
-        call = await recorder.poll_call(call_id, 0.0)
-        while call is not None and not call.is_final and time.monotonic() < deadline:
-            call = await recorder.poll_call(call_id, POLL_WAIT_S)
-    await recorder.record_total()
+    while True:
+        for call_id in sorted(call_ids):
+            call = await recorder.poll_call(call_id, 0.0)
+            while call is not None and not call.is_final and time.monotonic() < deadline:
+                call = await recorder.poll_call(call_id, POLL_WAIT_S)
+        # A client that has left before the first output does not know its call's ID.
+        call_ids = {call.call_id for call in await recorder.record_total()}
+        if not call_ids or time.monotonic() >= deadline:
+            return
 
 
 def _check_tenants(cluster: ClusterInfo, tenants: set[str]) -> None:

@@ -1,5 +1,6 @@
 """Checks of program totals and attempts against the work in the engines' ledgers."""
 
+import math
 from collections.abc import Iterator
 from itertools import pairwise
 
@@ -42,7 +43,7 @@ def check_service_floor(evidence: Evidence, program: ProgramLog) -> Iterator[Vio
 
 def find_settled_total(evidence: Evidence, program: ProgramLog) -> Total | None:
     """Return the last total, if every call was over before it and the ledgers hold all work."""
-    if not program.totals or not evidence.has_ledger:
+    if not program.totals or program.totals[-1].open_call_count or not evidence.has_ledger:
         return None
     total = program.totals[-1]
     for call in program.calls.values():
@@ -96,22 +97,23 @@ def _list_reported_samples(evidence: Evidence, attempt: AttemptLog) -> list[Work
 
 def find_lost_attempts(evidence: Evidence, call: CallLog) -> set[int]:
     """An attempt that was lost before any work is visible only as a gap in the numbers."""
-    if not call.attempts or call.attempts[-1].number == 1:
+    if (attempt_count := call.count_attempts()) <= 1:
         return set()
     waits = _find_returned_attempts(evidence, call).items()
     returned = {number for number, wait in waits if not evidence.find_outages(*wait)}
-    numbers = set(range(1, call.attempts[-1].number)) - returned - call.displaced_us.keys()
-    started_at = call.attempts[-1].samples[0].at + evidence.max_clock_skew_s
-    if call.ceilings_us and not evidence.find_outages(call.find_earliest_admission(), started_at):
-        return numbers & call.ceilings_us.keys()  # The host has returned the others unsent.
-    return numbers
+    numbers = set(range(1, attempt_count)) - returned - call.returned_us.keys()
+    if call.attempts and call.attempts[-1].number == attempt_count:
+        return numbers  # `check_reruns` requires a fault for each.
+    ended_at = call.results[0].at if call.results else math.inf
+    return numbers if evidence.find_outages(call.find_earliest_admission(), ended_at) else set()
 
 
 def _compute_unused_grant_us(evidence: Evidence, call: CallLog, number: int) -> int:
     """Return the most by which the charge of the lost attempt `number` can exceed its work."""
     work_us = sum(item.get_service_us() for item in call.attempts if item.number == number)
     # An attempt without a line can have had the ceiling of any other on a real server.
-    default_us = 0 if work_us else max(call.ceilings_us.values(), default=0)
+    unknown_us = 0 if call.attempts else evidence.max_ceiling_us
+    default_us = 0 if work_us else max(call.ceilings_us.values(), default=unknown_us)
     if ceiling_us := call.ceilings_us.get(number, default_us):
         return evidence.bounds.grant_us + ceiling_us - work_us
     context_tokens = max(
@@ -133,11 +135,11 @@ def check_service_ceiling(evidence: Evidence, program: ProgramLog) -> Iterator[V
         return
     allowance_us = 0
     for call in program.calls.values():
-        allowance_us += sum(call.displaced_us.values())
+        allowance_us += sum(call.returned_us.values())
         numbers = find_lost_attempts(evidence, call)
         if call.results and call.results[0].status != "completed":
-            if call.ceilings_us:
-                numbers.add(max(call.ceilings_us))  # A real server's interrupted request.
+            if (last_number := call.count_attempts()) in call.ceilings_us:
+                numbers |= {last_number} - call.returned_us.keys()  # An interrupted request.
             elif any(
                 outage.lost_engine_prefixes
                 for outage in evidence.find_outages(
@@ -157,7 +159,7 @@ def check_service_ceiling(evidence: Evidence, program: ProgramLog) -> Iterator[V
 
 
 def check_reruns(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]:
-    """An attempt runs once, and another follows only a fault, a wait timeout or a displacement."""
+    """An attempt runs once, and another follows only a fault, a wait timeout or a return."""
     for call in program.calls.values():
         messages = [
             f"engine {attempt.engine} ran attempt {attempt.number} again: its totals did not grow"
@@ -166,14 +168,12 @@ def check_reruns(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]
                 after.service_us <= before.service_us for before, after in pairwise(attempt.samples)
             )
         ]
-        returned = _find_returned_attempts(evidence, call).keys() | call.displaced_us.keys()
-        # The host of a real server returns a call that it has not sent for lack of a slot.
-        is_first_lost = call.attempts and call.attempts[0].number > 1 and not call.ceilings_us
-        if is_first_lost and 1 not in returned:
+        returned = _find_returned_attempts(evidence, call).keys() | call.returned_us.keys()
+        if call.attempts and (numbers := set(range(1, call.attempts[0].number)) - returned):
             submitted_at = call.find_earliest_admission()
             started_at = call.attempts[0].samples[0].at + evidence.max_clock_skew_s
             if not evidence.find_outages(submitted_at, started_at):
-                messages.append("attempt 1 was lost without a fault")
+                messages.append(f"attempt {min(numbers)} was lost without a fault")
         for earlier, later in pairwise(call.attempts):
             if message := _explain_illegal_rerun(
                 evidence, earlier, later, earlier.number in returned

@@ -52,7 +52,7 @@ from plas.protocol.engines import (
     Stream,
     Work,
 )
-from plas.protocol.priority import PREEMPTED_CAUSE, WAIT_TIMEOUT_CAUSE
+from plas.protocol.priority import ABORT_CAUSE, PREEMPTED_CAUSE, WAIT_TIMEOUT_CAUSE
 from plas.protocol.segments import build_namespace_segment
 from plas.protocol.settings import Limits, PolicySettings
 
@@ -139,7 +139,7 @@ class ServerEngine:
         elif (attempt := self._attempts.get(command.attempt_id)) is None:
             return
         elif isinstance(command, Abort):
-            self._finish_attempt(attempt, "aborted", "aborted", now)
+            self._finish_attempt(attempt, "aborted", ABORT_CAUSE, now)
         elif isinstance(command, Grant):
             attempt.ceiling_us = max(attempt.ceiling_us, command.ceiling_us)
         elif isinstance(command, SetService):

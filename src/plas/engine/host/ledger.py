@@ -9,8 +9,16 @@ import msgspec
 
 from plas.engine.clock import ModelClock
 from plas.engine.host.group import EngineGroup
-from plas.protocol.engines import EngineSpec, Finished, HostReport, Progress, Snapshot, Work
-from plas.protocol.priority import SPARE_CLASSES
+from plas.protocol.engines import (
+    Dispatch,
+    EngineSpec,
+    Finished,
+    HostReport,
+    Progress,
+    Snapshot,
+    Work,
+)
+from plas.protocol.priority import ABORT_CAUSE, SPARE_CLASSES
 from plas.protocol.routing import get_public_id
 from plas.runtime.config import ConfigError
 
@@ -34,18 +42,20 @@ class LedgerEntry(msgspec.Struct, gc=False, omit_defaults=True):
     service_us: int
     waited_s: float | None = None
     """Model seconds since the last token, if the call is waiting."""
-    displaced_us: int = 0
-    """The most unreported work of a batch or excess request that the adapter has aborted."""
+    returned_us: int | None = None
+    """The most unreported work, if the adapter has returned the attempt to its shard."""
     ceiling_us: int = 0
     """On a real server, the highest ceiling dispatched, or requested without `grant_us`."""
 
 
-def _get_displaced_us(group: EngineGroup, report: Work) -> int:
-    if not isinstance(report, Finished) or report.outcome != "aborted":
-        return 0
-    dispatch = group.dispatches.get(report.attempt_id)
-    is_spare = dispatch is not None and dispatch.priority.get_class() in SPARE_CLASSES
-    return report.unconfirmed_service_us if is_spare else 0
+def _get_returned_us(dispatch: Dispatch, report: Work) -> int | None:
+    """A return is a displacement, or precedes the first token of a full, slow or failed server."""
+    if not isinstance(report, Finished) or report.outcome in ("completed", "failed", "lost"):
+        return None
+    if report.outcome == "aborted" and dispatch.priority.get_class() in SPARE_CLASSES:
+        return report.unconfirmed_service_us
+    is_returned = not report.decode_tokens and report.finish_reason != ABORT_CAUSE
+    return report.unconfirmed_service_us if is_returned else None
 
 
 def _get_requested_us(report: Work) -> int:
@@ -91,15 +101,15 @@ class Ledger:
         for report in reports:
             if isinstance(report, Snapshot):
                 self.record_reports(group, report.attempts, now)
-            elif isinstance(report, Work):
-                displaced_us = _get_displaced_us(group, report)
-                service_us = report.service_us + displaced_us
+            elif isinstance(report, Work) and (dispatch := group.dispatches.get(report.attempt_id)):
                 earlier_us, ceiling_us = recorded_us.get(report.attempt_id, (0, 0))
                 spec = self.engine_specs[report.engine]
+                returned_us = _get_returned_us(dispatch, report) if spec.is_server else None
                 requested_us = _get_requested_us(report) if spec.is_server else 0
+                # A return counts as growth, so that it has exactly one line.
+                service_us = report.service_us + (returned_us is not None)
                 if service_us <= earlier_us and requested_us <= ceiling_us:
                     continue
-                dispatch = group.dispatches[report.attempt_id]
                 if spec.is_server:
                     ceiling_us = max(ceiling_us, requested_us, dispatch.ceiling_us)
                 recorded_us[report.attempt_id] = (max(service_us, earlier_us), ceiling_us)
@@ -115,7 +125,7 @@ class Ledger:
                         report.decode_tokens,
                         report.service_us,
                         report.waited_s + lag_s if report.waited_s else None,
-                        displaced_us,
+                        returned_us,
                         ceiling_us,
                     )
                 )
