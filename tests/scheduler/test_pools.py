@@ -162,11 +162,21 @@ def test_call_to_another_model_is_no_way_into_an_overloaded_one(harness):
     assert harness.run_call("c0", "small") == "small"
 
 
-def test_program_that_every_model_has_admitted_is_not_rejected_midway(harness):
+def test_takeover_is_no_way_into_an_overloaded_model(harness):
+    harness.run_call("c0", "small")
+    harness.restart()
+    harness.overload("large")
+    assert harness.call("c1", "large").code == "shard_at_capacity"
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_program_that_every_model_has_admitted_is_not_rejected_midway(harness, has_takeover):
     harness.run_call("c0", "large")
     harness.run_call("c1", "small")
     harness.program_id = "next"
     harness.run_call("c0", "small")
+    if has_takeover:
+        harness.restart()
     harness.overload("large")
     assert harness.run_call("c1", "large") == "large"
 

@@ -265,6 +265,7 @@ class Admission:
         program, record = call.program, call.record
         if pool.model not in program.members:
             program.members[pool.model] = call.member
+            program.admissions.pop(pool.model, None)
             pool.add_member(call.member, program, now)
         if len(program.members) == 1:
             return

@@ -387,4 +387,5 @@ def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
         deleted_indexes=program.deleted_indexes,
         is_batch=program.is_batch,
         has_root_span=program.has_root_span,
+        admissions=program.admissions,
     )

@@ -50,7 +50,7 @@ class PoolAdmission:
                 return checked, rejection
         for checked in pools:
             checked.policy.record_admission(tenant, is_retry, is_batch)
-        program.admissions = {checked.model: True for checked in pools}
+        program.admissions = {checked.model: True for checked in pools[1:]}
         return None
 
     def admit_to_further_model(self, program: Program, pool: ModelPool, now: float) -> float | None:
@@ -59,7 +59,7 @@ class PoolAdmission:
         Otherwise a call to another model would be a way around the admission of `pool`.
         """
         admissions = program.admissions
-        if admissions is None or admissions.get(pool.model) or not pool.engines.can_serve():
+        if admissions.get(pool.model) or not pool.engines.can_serve():
             return None
         for model in (*program.members, pool.model):
             self._link_model(program.tenant, model, now)

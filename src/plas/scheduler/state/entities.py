@@ -136,8 +136,8 @@ class Program(msgspec.Struct, gc=False, eq=False):
     """What a migration has kept of deleted parts. See `merged_programs`."""
     deleted_indexes: frozenset[int] = frozenset()
     """The `index` of each call that a `DeleteCall` has named."""
-    admissions: dict[str, bool] | None = None
-    """Whether each model that was asked has admitted it. None if it was restored."""
+    admissions: dict[str, bool] = {}
+    """Whether each model that was asked, and is not among `members`, has admitted it."""
     inherited_engines: dict[str, str] | None = None
     """By model, the `last_engine` of the program whose conversation it continues."""
     result_waiters: dict[int, dict[Waiter, None]] | None = None

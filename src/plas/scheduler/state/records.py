@@ -197,6 +197,7 @@ class ProgramRecord(Record):
     deleted_indexes: frozenset[int] = frozenset()
     is_batch: bool = False
     has_root_span: bool = False
+    admissions: dict[str, bool] = {}
 
 
 class ProgramSnapshot(Record):
