@@ -7,7 +7,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 import pytest
 import trustme
 
-from plas.deploy.data_directory import CellSize, Identity
+from plas.deploy.data_directory import CellSize, Identity, read_process_list
 from plas.launcher import server_models
 from plas.launcher.models import ModelOptions, assign_models
 from plas.runtime.config import ConfigError, ModelSettings
@@ -29,12 +29,38 @@ def test_backup_with_a_retired_model_starts(fleet, tmp_path):
     assert fleet.get_answering_model("small") == "small"
 
 
-@pytest.mark.parametrize("option", ["--cells=2", "--engines=3"])
-def test_resize_changes_neither_cells_nor_engines_of_real_servers(fleet, option):
+def test_resize_cannot_change_the_number_of_real_servers(fleet):
     fleet.servers["small"].model["id"] = "large"
     fleet.start()
-    result = run_plas("resize", "--data-dir", fleet.data_dir, option)
+    result = run_plas("resize", "--data-dir", fleet.data_dir, "--engines=3")
     assert (result.returncode, "cannot change" in result.stderr) == (2, True)
+
+
+def test_real_servers_serve_every_cell_through_a_shrink_and_a_growth(fleet):
+    fleet.start(options=["--cells=2"])
+    assert list_host_cells(fleet) == [0, 1]
+    program_ids = [f"p{index}" for index in range(8)]
+    for program_id in program_ids:
+        fleet.submit_call(program_id, "c", "small").raise_for_status()
+    results = [fleet.client.get_call(item, "c") for item in program_ids]
+    assert {result.status for result in results} == {"completed"}
+    for cell_count in (1, 2):
+        result = run_plas("resize", "--data-dir", fleet.data_dir, f"--cells={cell_count}")
+        assert result.returncode == 0, result.stderr
+        assert fleet.http.get("/v1/cluster").json()["cell_count"] == cell_count
+        assert list_host_cells(fleet) == [0, 0]
+        assert [fleet.client.get_call(item, "c") for item in program_ids] == results
+        for name in [*fleet.servers] * 6:
+            assert fleet.get_answering_model(name) == name
+    fleet.start(options=["--cells=2"])
+    assert list_host_cells(fleet) == [0, 2]
+    for name in [*fleet.servers] * 6:
+        assert fleet.get_answering_model(name) == name
+
+
+def list_host_cells(fleet):
+    processes = read_process_list(fleet.data_dir).processes
+    return [process.cell for process in processes if process.role == "engine"]
 
 
 def test_model_with_one_server_serves_every_shard(fleet):

@@ -53,6 +53,8 @@ def test_up_takes_its_defaults_from_the_call_rate(tmp_path, options, expected_co
         (100, 32, "--call-rate 100", (1, 1, 1)),
         (100, 32, "--engine-hosts 7 --gateways 1", (2, 1, 7)),
         (2, 32, "--call-rate 1000", (2, 4, 2)),
+        (2, 32, "--cells 2", (2, 2, 2)),
+        (100, 32, "--cells 2", (2, 3, 4)),
     ],
 )
 def test_up_starts_the_processes_that_its_servers_need(

@@ -141,8 +141,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     if arguments.server_url:
-        if (arguments.cells or 1) > 1:
-            raise ConfigError("--server-url allows only one cell")
         arguments.engines = len(arguments.server_url)
     data_dir = arguments.data_dir.absolute()
     servers = ServerModels(arguments.server_url, os.environ.get(API_KEY_VARIABLE))
@@ -234,14 +232,15 @@ def parse_store_kind(store: str | None) -> StoreKind | None:
 def choose_size_by_rate(arguments: argparse.Namespace, cell_count: int) -> FleetSize | None:
     """Return None for simulated engines without `--call-rate`."""
     if urls := arguments.server_url:
-        return choose_server_fleet_size(len(urls), arguments.call_rate, count_usable_cores())
+        core_count = count_usable_cores()
+        return choose_server_fleet_size(len(urls), arguments.call_rate, core_count, cell_count)
     return choose_fleet_size(arguments.call_rate, cell_count) if arguments.call_rate else None
 
 
 def choose_layout(arguments: argparse.Namespace) -> tuple[int, int]:
     """Return the cells of a new cluster, and the shards of each."""
     cell_count, shard_count = arguments.cells or 1, 1
-    if arguments.call_rate and not (arguments.cells or arguments.server_url):
+    if arguments.call_rate and not arguments.cells:
         cell_count = min(choose_fleet_size(arguments.call_rate).cell_count, arguments.engines)
     if size := choose_size_by_rate(arguments, cell_count):
         scheduler_count = arguments.schedulers or size.scheduler_count

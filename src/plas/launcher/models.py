@@ -9,8 +9,6 @@ from plas.launcher.topology import split_evenly
 from plas.protocol.engines import SIMULATED_MODEL
 from plas.runtime.config import ConfigError, ModelSettings
 
-SERVER_SIZE_ERROR = "with --server-url, the number of cells and engines cannot change"
-
 logger = logging.getLogger(__name__)
 
 
@@ -89,7 +87,7 @@ def group_servers(identity: Identity, urls: list[str]) -> dict[str, list[str]]:
 def check_server_resize(previous: list[CellSize], planned: list[CellSize]) -> None:
     """Raise `ConfigError` if a resize changes the number of engines, which are real servers."""
     if len({sum(cell.target_engine_count for cell in cells) for cells in (previous, planned)}) > 1:
-        raise ConfigError(SERVER_SIZE_ERROR)
+        raise ConfigError("with --server-url, the number of engines cannot change")
 
 
 def _allow_any_name(identity: Identity, urls: list[str], unidentified_urls: list[str]) -> None:
@@ -157,20 +155,19 @@ def _report_missing_models(previous: list[str], names: list[str], options: Model
 
 def _size_cells(identity: Identity, server_urls: list[str]) -> None:
     if server_urls:
-        _size_server_cell(identity, sum(map(len, group_servers(identity, server_urls).values())))
+        _divide_servers(identity, sum(map(len, group_servers(identity, server_urls).values())))
         return
     for cell in identity.cell_sizes:
         if cell.engine_count and cell.model_engine_counts.keys() != set(identity.served_models):
             _divide_engines(cell, identity.served_models)
 
 
-def _size_server_cell(identity: Identity, server_count: int) -> None:
-    cell, *other_cells = (cell for cell in identity.cell_sizes if cell.shard_count)
-    if other_cells:
-        raise ConfigError(SERVER_SIZE_ERROR)
-    # A cell without engines still runs, because it has results.
-    cell.engine_count, cell.target_engine_count = max(1, server_count), server_count
-    cell.model_engine_counts = {}
+def _divide_servers(identity: Identity, server_count: int) -> None:
+    cells = [cell for cell in identity.cell_sizes if cell.shard_count]
+    for index, cell in enumerate(cells):
+        cell.target_engine_count = split_evenly(server_count, len(cells), index)
+        # A cell without engines still runs, because it has results.
+        cell.engine_count, cell.model_engine_counts = max(1, cell.target_engine_count), {}
 
 
 def _divide_engines(cell: CellSize, names: list[str]) -> None:

@@ -8,7 +8,7 @@ import httpx
 import msgspec
 
 from plas.deploy.status_client import fetch_cluster_status
-from plas.launcher.topology import ClusterPlan
+from plas.launcher.topology import ClusterPlan, Placement
 from plas.protocol.models import ModelEntry, ModelTable
 from plas.runtime.config import ClusterConfig
 from plas.runtime.models import is_config_applied
@@ -83,16 +83,20 @@ def have_replacements_started(
 ) -> bool:
     """Return whether the new engine hosts serve in every cell from which `plan` removes a host.
 
-    `ranks_per_server` is that of `previous`.
+    `ranks_per_server` is that of `previous`. A server's new host can be in any cell.
     """
+
+    def get_scope(host: Placement) -> int | None:
+        return None if plan.topology.server_urls else host.cell
+
     removed = [previous.placements[name] for name in previous.placements.keys() - plan.placements]
     added = [plan.placements[name] for name in plan.placements.keys() - previous.placements]
-    replaced = {(p.cell, p.model) for p in removed if p.engine_count}
+    replaced = {(get_scope(p), p.model) for p in removed if p.engine_count}
     served_models = {p.model for p in plan.placements.values() if p.engine_count}
-    for cell, _ in replaced & {(p.cell, p.model) for p in added}:
-        hosts = [host for host in (*previous.placements.values(), *added) if host.cell == cell]
+    for cell, _ in replaced & {(get_scope(p), p.model) for p in added}:
+        hosts = [p for p in (*previous.placements.values(), *added) if get_scope(p) == cell]
         hosts = [host for host in hosts if host.model in served_models]
-        urls = {url for p in plan.placements.values() if p.cell == cell for url in p.server_urls}
+        urls = {url for host in plan.placements.values() for url in host.server_urls}
         absent_urls = {url for host in hosts for url in host.server_urls}
         absent_urls -= urls.intersection(answered_urls)
         counts = (

@@ -50,10 +50,10 @@ def choose_fleet_size(
 
 
 def choose_server_fleet_size(
-    server_count: int, calls_per_s: float | None, core_count: int
+    server_count: int, calls_per_s: float | None, core_count: int, cell_count: int
 ) -> FleetSize:
-    """Size one cell. Without `calls_per_s`, keep the servers busy, as far as the cores allow."""
+    """Without `calls_per_s`, keep the servers busy, as far as the cores allow."""
     rates = SERVER_RATES
     cores_per_call_per_s = 1 / rates.scheduler + 1 / rates.gateway + 1 / rates.engine_host
     default_rate = min(server_count * CALLS_PER_S_PER_SERVER, core_count / cores_per_call_per_s)
-    return choose_fleet_size(calls_per_s or default_rate, 1, rates)
+    return choose_fleet_size(calls_per_s or default_rate, cell_count, rates)

@@ -130,13 +130,16 @@ class ClusterPlan:
         """Keep the hosts whose servers all have the host's model, and add hosts for the others.
 
         Each model has its own hosts, so that its load or its retirement affects no other model.
+        The balancer moves engines among the cells, so a host stays for as long as its cell runs.
         """
+        previous = {n: host for n, host in previous.items() if host.cell in self._running_cells}
+        cells = itertools.cycle(self._running_cells)
         models = self.topology.server_urls.items()
         server_count = sum(len(urls) for _, urls in models)
-        for cell, (model, urls) in itertools.product(self._running_cells, models):
+        for model, urls in models:
             model_server_count = len(urls)
             for name, host in previous.items():
-                if host.cell == cell and host.server_urls and set(host.server_urls) <= set(urls):
+                if host.server_urls and set(host.server_urls) <= set(urls):
                     self.placements[name] = replace(host, model=model)
                     urls = [url for url in urls if url not in host.server_urls]
             share = len(urls) * self.topology.engine_host_count / max(1, server_count)
@@ -145,7 +148,7 @@ class ClusterPlan:
                 model_server_count - len(urls),
             )
             for index in range(host_count):
-                host_urls = tuple(urls[index::host_count])
+                host_urls, cell = tuple(urls[index::host_count]), next(cells)
                 placement = Placement("engine", cell, len(host_urls), first_index, model, host_urls)
                 self.placements[self._choose_name("engine")] = placement
                 first_index += len(host_urls)
