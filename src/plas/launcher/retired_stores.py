@@ -44,7 +44,7 @@ def record_store_urls(data_dir: Path, cells: Set[int]) -> None:
 
 
 def mark_stores(data_dir: Path, running_cells: Set[int]) -> None:
-    """Let `delete_stores` follow the links of these retired cells, unless a disk is reused first."""
+    """Let `delete_stores` follow the links of these cells, unless a disk is reused first."""
     for directory, _ in _iterate_stores(data_dir, running_cells):
         if directory.exists():
             write_atomically(directory / RETIRED_FILE, b"", sync=True)
