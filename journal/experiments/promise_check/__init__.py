@@ -1,0 +1,1 @@
+"""An independent recorder and checker of the promises. It imports nothing from `plas`."""

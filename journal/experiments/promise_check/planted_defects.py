@@ -1,0 +1,273 @@
+"""Plants one defect per rule in a copy of a record, and requires that the checker reports it."""
+
+import copy
+import multiprocessing
+import sys
+
+from .check import Checker
+from .record import get_program_key, is_rejected
+
+PROCESS_COUNT = 5
+
+
+class Planter:
+    """Each method changes `record`. The checker's indexes refer to the record's own objects."""
+
+    def __init__(self, record, checker):
+        self.record, self.checker = record, checker
+
+    def find_request(self, predicate):
+        checker = self.checker
+        return next(
+            event
+            for event in reversed(checker.requests)
+            if predicate(event) and not checker.is_restored(event)
+        )
+
+    def find_reply(self, predicate=lambda event: True):
+        """Return the first whole reply of a call of tenant `a` that a mock server ran once."""
+        checker = self.checker
+        return self.find_request(
+            lambda e: (
+                e.get("is_done")
+                and e["tenant"] == "a"
+                and e["token_count"] > 5
+                and e is checker.operations[e["operation"]][0]
+                and e["has_id"]
+                and len(checker.runs[e["operation"]]) == 1
+                and predicate(e)
+            )
+        )
+
+    def find_admission(self, predicate=lambda event: True):
+        """Return the key and the first reply of a completed native call of tenant `a`."""
+        checker = self.checker
+        return next(
+            (key, event)
+            for key, event in reversed(checker.admissions.items())
+            if key[0] == "a"
+            and checker.get_result(key)["status"] == "completed"
+            and not checker.is_restored(event)
+            and predicate(event)
+        )
+
+    def append_copy(self, event, **changes):
+        end = self.record["events"][-1]["end"]
+        self.record["events"].append(
+            copy.deepcopy(event) | {"start": end + 1, "end": end + 2} | changes
+        )
+        return self.record["events"][-1]
+
+    def change_result(self, predicate=lambda event: True, **changes):
+        key, _ = self.find_admission(predicate)
+        for event in self.checker.requests:
+            if get_program_key(event) == key[:2]:
+                for call in (body := event.get("body", {})).get("results", [body]):
+                    if call.get("call_id") == key[2] and call["sequence"]:
+                        call.update(changes)
+
+    def change_text(self, change):
+        event = self.find_reply()
+        event["text"] = change(event["text"])
+
+    def change_service(self, change, has_lost_attempt=False):
+        checker = self.checker
+        for key, state in checker.final_states.items():
+            calls = list(checker.final_results[key].values())
+            if (
+                key[1][0] == "p"
+                and key not in checker.restored_programs
+                and len(calls) == 1
+                and (calls[0]["status"], calls[0]["model"]) == ("completed", "large")
+                and calls[0]["attempt_count"] == 1 + has_lost_attempt
+            ):
+                service = state["attained_service"]
+                return service.update(service_us=change(service["service_us"]))
+
+    def find_page(self):
+        return self.find_request(
+            lambda e: (
+                e["tenant"] == "a"
+                and e.get("is_final")
+                and "/p" in e["path"][12:14]
+                and e["path"][14].isdigit()
+                and len(e.get("body", {}).get("results", ())) > 2
+            )
+        )["body"]["results"]
+
+    def find_run_start(self):
+        operation = self.find_reply()["operation"]
+        return next(line for line in self.record["servers"] if line["operation"] == operation)
+
+    def repeat_run(self, delay_s):
+        """The repeated run has no fault near it."""
+
+        def is_quiet(event):
+            faults = self.checker.list_faults(event["start"] - 30, event["end"] + delay_s)
+            [run] = self.checker.runs[event["operation"]].values()
+            nodes = (run["server"], self.checker.hosts[run["server"]], "")
+            return event["token_count"] >= 100 and not any(
+                f["node"] in nodes
+                or (
+                    (f["role"] == "sch" and f["action"] in ("partial", "oneway", "reset"))
+                    and f["end"] + 8 > event["start"]
+                )
+                for f in faults
+            )
+
+        operation = self.find_reply(is_quiet)["operation"]
+        self.record["servers"] += [
+            line | {"run": "second", "time": line["time"] + delay_s}
+            for line in self.record["servers"]
+            if line["operation"] == operation
+        ]
+
+    def run_rejected_call(self):
+        operations = self.checker.operations
+        event = self.find_request(lambda e: is_rejected(e) and len(operations[e["operation"]]) == 1)
+        line = self.find_run_start() | {"run": "second", "operation": event["operation"]}
+        self.record["servers"].append(line)
+
+    def delay_tokens(self):
+        key, _ = self.find_admission(lambda event: event["status"] == 202)
+        for lines in self.checker.attempts[key[:2]].values():
+            for line in lines:
+                line["time_unix_s"] += 10**6
+
+    def share_cache_salt(self):
+        for line in self.record["servers"]:
+            line["salt"] = "shared"
+
+    def reject_request(self, event):
+        self.append_copy(event, status=429, retry_after="1", is_done=False, text="")
+
+    def get_final_usage(self):
+        rows = self.find_request(lambda e: e["path"] == "/v1/usage")["body"]["tenants"]
+        return next(row for row in rows if row["tenant"] == "a")
+
+
+def is_stream(event):
+    return event["is_stream"]
+
+
+DEFECTS = {
+    "No process exits by itself": lambda p: p.record["events"].append({"kind": "exit"}),
+    "No process logs a traceback": lambda p: p.record["tracebacks"].append("sch00.log"),
+    "P1 410 after a deletion": lambda p: p.append_copy(
+        p.find_request(lambda e: e["method"] == "DELETE" and e["status"] == 200),
+        method="GET",
+        status=404,
+    ),
+    "P1 410 only after a deletion": lambda p: p.append_copy(p.find_admission()[1], status=410),
+    "P1 a call runs in one program": lambda p: p.record["ledger"].append(
+        next(line for line in p.record["ledger"] if line["call_id"][0] == "k")
+        | {"program_id": "other"}
+    ),
+    "P1 a final call does not change": lambda p: p.append_copy(
+        p.find_request(lambda e: e.get("body", {}).get("sequence"))
+    )["body"].update(finish_reason="other"),
+    "P1 a final call does not run again": lambda p: p.repeat_run(12),
+    "P1 a reply equals the stored result": lambda p: p.change_text(lambda text: text[:-1] + "!"),
+    "P1 an ID with another body is refused": lambda p: p.append_copy(
+        p.find_admission()[1], is_altered=True
+    ),
+    "P1 an admitted call is stored": lambda p: p.find_page().pop(),
+    "P1 replies of one call are equal": lambda p: p.append_copy(p.find_reply(), tool_ids=["other"]),
+    "P2 a call follows its dependencies": lambda p: p.change_result(
+        lambda e: e["dependencies"], sequence=-1
+    ),
+    "P2 sequence numbers have no gap": lambda p: p.find_page().pop(1),
+    "P3 service covers the ledgers": lambda p: p.change_service(lambda value: value - 1),
+    "P3 service covers the servers' logs": lambda p: p.change_service(lambda value: value - 5),
+    "P4 429 and 503 have Retry-After": lambda p: p.find_request(
+        lambda e: e["status"] == 429
+    ).update(retry_after=None),
+    "P4 a rejected call does not run": lambda p: p.run_rejected_call(),
+    "P4 all calls end after the faults": lambda p: p.checker.events["drain"][0].update(
+        pending_count=1
+    ),
+    "P4 an admitted call is not rejected": lambda p: p.reject_request(p.find_reply()),
+    "P4 every admitted call becomes final": lambda p: next(
+        iter(p.checker.final_states.values())
+    ).update(open_calls=[{}]),
+    "P4 no other error than a documented one": lambda p: p.append_copy(
+        p.find_admission()[1], status=500, body={}
+    ),
+    "P4 only a client or three errors end a call early": lambda p: p.change_result(
+        status="cancelled", error="overload"
+    ),
+    "P4 only a new program gets 429": lambda p: p.reject_request(
+        p.find_admission(lambda e: e["dependencies"])[1]
+    ),
+    "P5 a program gets a token within the bound": lambda p: p.delay_tokens(),
+    "Charge equals the servers' logs": lambda p: p.change_service(lambda value: value + 5),
+    "Charge is exact without a lost attempt": lambda p: p.change_service(lambda value: value + 1),
+    "Charge of a lost attempt is at most its grant": lambda p: p.change_service(
+        lambda value: value + p.checker.max_ceiling_us + 10**6, True
+    ),
+    "Rerun only after a fault or a preemption": lambda p: p.repeat_run(3),
+    "Rerun overlaps only after a cut-off": lambda p: p.repeat_run(0.1),
+    "Stream deltas equal the final event": lambda p: p.find_reply(
+        lambda e: "final_text" in e
+    ).update(final_text=""),
+    "Stream ends in a result or an error": lambda p: p.find_reply(is_stream).update(is_done=False),
+    "Stream of a repeat is a prefix of the result": lambda p: p.append_copy(
+        p.find_reply(is_stream), is_done=False, text="other.g"
+    ),
+    "Stream text is one run's output for this call": lambda p: p.change_text(
+        lambda text: text + "x"
+    ),
+    "Stream text is whole": lambda p: p.change_text(lambda text: text.rpartition(" ")[0]),
+    "The server got the client's conversation": lambda p: p.find_reply().update(digest="other"),
+    "Servers see their own tool call IDs": lambda p: p.find_run_start().update(
+        foreign_tool_ids=["P-x"]
+    ),
+    "Models: a reply names the selected model": lambda p: p.find_reply(
+        lambda e: e["model"] == "large"
+    ).update(reported_model="small"),
+    "Models: the named model wrote the text": lambda p: p.change_text(
+        lambda text: text.replace("-", "-x", 1)
+    ),
+    "Programs: a header names the program": lambda p: p.find_reply(
+        lambda e: "X-Program-Id" in e["headers"]
+    ).update(program="other"),
+    "Programs: a follow-up continues its program": lambda p: p.find_reply(
+        lambda e: e["continues_program"]
+    ).update(previous_program="other"),
+    "Two clients without an ID get two samples": lambda p: p.append_copy(
+        p.find_request(lambda e: e.get("is_done") and not e["has_id"] and e["method"] == "POST")
+    ),
+    "Batch: the first call selects the class": lambda p: [
+        state.update(service_class="batch") for state in p.checker.final_states.values()
+    ],
+    "Tenants cannot read another's program": lambda p: p.find_request(
+        lambda e: e.get("is_foreign")
+    ).update(status=200),
+    "Tenants have their own cache salts": lambda p: p.share_cache_salt(),
+    "Usage does not decrease": lambda p: p.get_final_usage().update(prompt_tokens=0),
+    "Usage is the sum of the results": lambda p: p.get_final_usage().update(output_tokens=10**9),
+}
+
+
+def detect_defect(rule, record, checker):
+    """Run this in a forked process, whose record is a copy. It exits with 0 after a detection."""
+    DEFECTS[rule](Planter(record, checker))
+    sys.exit(len(Checker(record).violations[rule]) <= len(checker.violations.get(rule, ())))
+
+
+def find_undetected_rules(record, checker):
+    """A rule that has no planted defect counts as undetected."""
+
+    def run_process(rule):
+        arguments = (rule, record, checker)
+        process = multiprocessing.get_context("fork").Process(target=detect_defect, args=arguments)
+        process.start()
+        return rule, process
+
+    undetected_rules, rules = sorted(checker.counts.keys() - DEFECTS.keys()), list(DEFECTS)
+    for index in range(0, len(rules), PROCESS_COUNT):
+        for rule, process in list(map(run_process, rules[index : index + PROCESS_COUNT])):
+            process.join()
+            undetected_rules += [rule] * bool(process.exitcode)
+    print(f"{len(DEFECTS)} planted defects; undetected: {undetected_rules}")
+    return undetected_rules
