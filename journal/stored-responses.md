@@ -22,11 +22,18 @@ A call of an earlier release has no echo. It gets 404, because rendering it coul
 | Option | Result |
 |---|---|
 | Delete the program | Rejected. A client that deletes one old response would lose its whole session |
-| Erase the call's rows | Rejected. Its input and output are part of each follow-up's prompt, which would have to be copied first |
+| Erase the call's rows at once | Rejected. Its input and output are part of each follow-up's prompt, which would have to be copied first |
 | **Mark the call in its program's record** | Chosen. The mark moves with the program through takeovers, backups and resizes |
 
-The mark is the call's index, about 3 bytes, because each change of a program logs its whole record. A mark alone would never erase
-anything, so an inferred program is deleted with its last call. That covers the usual client, which creates one response and deletes it.
-An explicit program is not, because its ID would then reject every later call.
+The mark is the call's index, about 3 bytes, because each change of a program logs its whole record. An inferred program is deleted with
+its last call. An explicit program is not, because its ID would then reject every later call.
+
+The mark alone left the text in the store for as long as the program, which by default is for ever. A marked call is therefore *erased*
+once it is final and has no unmarked descendant. One commit drops its result and its archived prompt, and logs a snapshot with a new
+summary, which says that the call has neither. Takeovers, resizes and the purge of the log already handle such a summary, so none of them
+knows of erasure. A list of erased calls in the record would have needed a check in each of them.
+
+A page of results can be read after the erasure of one of its calls. A short page used to prove that the program was deleted, so that
+read now gets a retryable error instead of 410.
 
 A long poll for results first never returned after a deleted last call: it waited for exactly the next sequence number.

@@ -1,9 +1,15 @@
-"""A `DeleteCall` hides one call, and leaves the other calls of its program as they are."""
+"""A `DeleteCall` removes one call, and leaves the other calls of its program as they are."""
+
+import random
 
 import pytest
 
 from plas.protocol import calls
-from plas.protocol.engines import Abort
+from plas.protocol.engines import Abort, Dispatch
+from plas.scheduler.log.compaction import LogLimits
+from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
+
+PURGE_DURATION_S = 130
 
 
 def complete_chain(harness, call_count, **fields):
@@ -63,13 +69,80 @@ def test_open_call_is_cancelled(harness):
 
 
 @pytest.mark.parametrize("is_inferred", [False, True])
-def test_only_an_inferred_program_is_erased_with_its_last_call(harness, is_inferred):
+def test_only_an_inferred_program_is_deleted_with_its_last_call(harness, is_inferred):
     complete_chain(harness, 2, is_inferred=is_inferred, content=b"private text")
     delete_call(harness, "c0")
     assert harness.get_call("c1").status == "completed"
     delete_call(harness, "c1")
     [reply] = harness.send(calls.GetProgram)
     assert isinstance(reply, calls.Error) == is_inferred
-    for _ in range(30):
-        harness.advance(10, harness.host)
-    assert harness.is_stored(b"private text") != is_inferred
+    harness.advance(PURGE_DURATION_S, harness.host)
+    assert not harness.is_stored(b"private text")
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_text_is_stored_exactly_while_a_remaining_call_builds_on_it(build_harness, seed):
+    harness, rng = build_harness(log_limits=LogLimits(retained_s=30)), random.Random(seed)
+    chains, open_ids = {}, []  # By remaining call, the IDs of its ancestors and its own.
+
+    def complete_calls():
+        while dispatches := harness.host.take_commands(Dispatch):
+            for dispatch in dispatches:
+                harness.host.report(build_finished(dispatch, text=f"output {dispatch.call_id}."))
+        open_ids.clear()
+
+    call_ids = [f"c{index}" for index in range(12)]
+    for call_id in call_ids:
+        parent = rng.choice([None, *(item for item in chains if item not in open_ids)])
+        content = f"input {call_id}.".encode()
+        harness.submit(call_id, content=content, parent=parent, retains_prompt=True)
+        chains[call_id] = [*chains.get(parent, ()), call_id]
+        open_ids.append(call_id)
+        if rng.random() < 0.7:
+            complete_calls()
+        if rng.random() < 0.5:
+            deleted_id = rng.choice(list(chains))
+            assert delete_call(harness, deleted_id) == "deleted"
+            del chains[deleted_id]
+        if rng.random() < 0.3:
+            harness.restart()
+        if rng.random() < 0.2:
+            complete_calls()
+            harness.advance(rng.choice([100, harness.settings.idle_timeout_s + 1]), harness.host)
+    complete_calls()
+    harness.advance(PURGE_DURATION_S, harness.host)
+    harness.restart()
+    needed_ids = {call_id for chain in chains.values() for call_id in chain}
+    for kind in ("input", "output"):
+        texts = {call_id: f"{kind} {call_id}.".encode() for call_id in call_ids}
+        assert {call_id for call_id in call_ids if harness.is_stored(texts[call_id])} == needed_ids
+    assert sorted(list_results(harness, 0, 99)) == sorted(chains)
+    for call_id, chain in chains.items():
+        parts = harness.send(calls.GetPrompt, call_id)[0].parts
+        expected = [(f"input {item}.".encode(), f"output {item}.") for item in chain]
+        assert [(part.content, part.output.text) for part in parts] == expected
+
+
+def test_blocked_call_is_erased_once_it_is_final(harness):
+    harness.submit("c0")
+    harness.submit("c1", content=b"private text", depends_on=("c0",))
+    delete_call(harness, "c1")
+    harness.complete_all()
+    harness.advance(PURGE_DURATION_S, harness.host)
+    assert not harness.is_stored(b"private text")
+
+
+@pytest.mark.parametrize("is_volatile", [False, True])
+def test_erased_call_is_no_base_of_a_new_one(harness, is_volatile):
+    harness.submit("c0", prompt_key=7)
+    harness.complete_all()
+    delete_call(harness, "c0")
+    assert harness.submit("c1", base_key=7, is_volatile=is_volatile)[0].code == "base_unknown"
+
+
+def test_page_of_results_that_crosses_an_erasure_does_not_report_a_deleted_program(harness):
+    complete_chain(harness, 2)
+    harness.shard.handle_request(GATEWAY_PEER, calls.GetResults(-1, 0, "t", "p", 0, 9), harness.now)
+    delete_call(harness, "c1")
+    assert harness.replies[-1][0].code == "scheduler_overloaded"
+    assert list_results(harness, 0, 9) == ["c0"]

@@ -319,7 +319,7 @@ def draw_batch(rng: random.Random, row: ShardRow, serial: int) -> Batch:
         results=[(serial, rng.randbytes(9))],
         programs=[(key, rng.choice(list(ProgramStatus)), rng.randbytes(9)) for key in keys],
         archived_prompts=rng.sample(references, 4),
-        dropped_prompts=rng.sample(keys, rng.randrange(2)),
+        dropped_prompts=rng.sample([*keys, *(item[:2] for item in references)], rng.randrange(4)),
         dropped_results=rng.sample(result_ids, rng.randrange(2)),
         reads=[ReadProgram(keys[0]), ReadResults(result_ids), ReadPrompts(old_references)],
     )

@@ -161,8 +161,8 @@ class Batch(Row):
     """Upserts of key, status and state, each key at most once."""
     archived_prompts: list[PromptReference] = []
     """Copied from the log to the archive, unless they are there already."""
-    dropped_prompts: list[str] = []
-    """Programs whose archived prompts are deleted."""
+    dropped_prompts: list[str | tuple[str, int]] = []
+    """Programs whose archived prompts are deleted: all, or only that of one call index."""
     dropped_results: list[int] = []
     reads: list[Read] = []
     dropped_programs: list[str] = []

@@ -13,11 +13,10 @@ from plas.protocol.routing import split_program_key
 from plas.protocol.slots import ShardAddress, SlotMap
 from plas.scheduler.core.programs import decode_snapshot
 from plas.scheduler.log.clocks import shift_times
-from plas.scheduler.resize.imports import NO_LOCATION
 from plas.scheduler.state.commits import encode_record
 from plas.scheduler.state.history import decode_call
 from plas.scheduler.state.lost_data import LOST_PROMPT_LOCATION, LOST_RESULT_ID
-from plas.scheduler.state.records import CallRecord, CallSummary, ProgramSnapshot
+from plas.scheduler.state.records import NO_LOCATION, CallRecord, CallSummary, ProgramSnapshot
 from plas.store.interface import (
     MAX_READ_BYTES,
     ProgramStatus,

@@ -165,11 +165,9 @@ class Admission:
             program, request.model_name, pool.model
         ):
             return
-        if program.is_live:
-            self._commits.mark_changed(program)
-        else:
+        if not program.is_live:
             submission.reserve_snapshot(self._commits, program)
-            self._programs.unload(program, now)
+        self._programs.store_change(program, now)
         model_selection.bind_alias(program, request.model_name, pool.model)
 
     def _build_call(

@@ -333,6 +333,8 @@ class Lifecycle:
             else:
                 self._abandoned.record_result(call, summary)
         self._waiters.send_result(call, result)
+        if record.index in program.deleted_indexes:
+            self._programs.erase_deleted_calls(program)
         unblocked = []
         for dependent in call.dependents or ():
             _inherit_failure(dependent, record.call_id, status)

@@ -17,6 +17,7 @@ from plas.scheduler.log.writer import LogWriter
 from plas.scheduler.pools.registry import ModelPools
 from plas.scheduler.state.commits import CommitQueue
 from plas.scheduler.state.entities import ANY_ALIAS, PoolMember, Program
+from plas.scheduler.state.erasure import erase_summaries
 from plas.scheduler.state.history import decode_summary
 from plas.scheduler.state.host_prompts import HostPrompts
 from plas.scheduler.state.lost_data import build_lost_program, is_program_lost
@@ -259,12 +260,27 @@ class Programs:
             self._pools.by_model[program.get_member().model].statistics.record_program_end(program)
         self.unload(program, now)
 
+    def erase_deleted_calls(self, program: Program) -> None:
+        """The caller marks `program` as changed."""
+        previous_bytes = program.history_bytes
+        if erased := erase_summaries(program):
+            self._commits.transaction.erased_calls.setdefault(program.key, []).extend(erased)
+            self.idle_bytes += (program.history_bytes - previous_bytes) * (program.key in self.idle)
+            self._host_prompts.discard_program(program)
+
     def add_forwarding_record(self, program: Program, session_hash: str, now: float) -> None:
         """Store a tombstone for `program`, which has no call, so that its ID stays taken here."""
         program.is_finished = program.is_deleted = True
         program.forwarding_hash = session_hash
         program.tombstone = ProgramStatus.DELETED, encode_forwarding_record(session_hash)
         self.unload(program, now)
+
+    def store_change(self, program: Program, now: float) -> None:
+        """Write a change that is no activity of `program`, so a dormant one stays dormant."""
+        if program.is_live:
+            self._commits.mark_changed(program)
+        else:
+            self.unload(program, now)
 
     def unload(self, program: Program, now: float) -> None:
         """Write the program's row in the next commit, and remove the program from memory."""

@@ -219,9 +219,12 @@ class RequestHandler:
         build_reply: Callable[[int, list[calls.Call]], calls.AnyReply],
     ) -> None:
         def decode_results(bodies: list[bytes]) -> calls.AnyReply:
-            if len(bodies) < len(read.result_ids):
-                return build_deleted_error(waiter.request_id, program_id)
-            return build_reply(waiter.request_id, list(map(decode_call, bodies)))
+            if len(bodies) == len(read.result_ids):
+                return build_reply(waiter.request_id, list(map(decode_call, bodies)))
+            if build_reply is calls.Results:  # The repeat shows whether the program remains.
+                message = "a deletion has changed the results during the read"
+                return calls.Error(waiter.request_id, "scheduler_overloaded", message)
+            return build_deleted_error(waiter.request_id, program_id)
 
         def report_loss(_now: float) -> None:
             self._commits.add_reply(waiter.peer, build_loss_error(waiter.request_id))
@@ -248,16 +251,16 @@ class RequestHandler:
         call = _require_call(program, request.call_id)
         self._late_changes.check_change(request)
         submission.reserve_snapshot(self._commits, program)
+        submission.reserve_scan(self._commits, program, len(program.history))
         record = call.record if isinstance(call, OpenCall) else call
         program.deleted_indexes |= {record.index}
         if program.is_inferred and len(program.deleted_indexes) == program.call_count:
             self._lifecycle.delete_program(program, now)
         elif isinstance(call, OpenCall):
             self._lifecycle.cancel_call(call, "deleted by the client", now)
-        elif program.is_live:
-            self._commits.mark_changed(program)
         else:
-            self._programs.unload(program, now)
+            self._programs.erase_deleted_calls(program)
+            self._programs.store_change(program, now)
         self._abandoned.discard(program.tenant, program.program_id, record.call_id)
         self._commits.add_reply(peer, calls.CallDeleted(request.request_id))
 

@@ -88,7 +88,7 @@ class LogWriter:
         self._next_save_at = now + SAVE_INTERVAL_S
         self._save_policy_states = save_policy_states
         self._archived_prompts: list[PromptReference] = []
-        self._dropped_prompts: list[str] = []
+        self._dropped_prompts: list[str | tuple[str, int]] = []
         self._evicted_bytes = 0
         """These three are for the next commit."""
 
@@ -191,7 +191,7 @@ class LogWriter:
                 # The summaries locate this commit's prompts, which a backup must keep.
                 summaries = [] if program.is_finished else transaction.summaries.get(key) or []
                 entries.append(Entry(key, None, False, summaries))
-            elif key in self._live_keys:
+            elif key in self._live_keys and key not in transaction.erased_calls:
                 summaries = transaction.summaries.get(key) or []
                 entries.append(_build_change_entry(program, summaries, checkpoint_before))
             else:
@@ -200,6 +200,9 @@ class LogWriter:
                 if key not in transaction.admitted_keys or SESSION_SEPARATOR in key:
                     batch.programs.append((key, ProgramStatus.LIVE, b""))
                 entries.append(_build_snapshot_entry(program))
+        for key, erased_calls in transaction.erased_calls.items():
+            batch.dropped_prompts += [(key, call.index) for call in erased_calls]
+            batch.dropped_results += [call.result_id for call in erased_calls]
         if (rows := transaction.moved_rows) is not None:
             batch.programs += [
                 (key, *row) for key, row in rows.programs.items() if key not in transaction.programs
@@ -266,11 +269,11 @@ class LogWriter:
 
 
 def _compute_purge_number(batch: Batch, transaction: Transaction) -> int:
-    """Return the commit after the last text of the programs that `batch` deletes, or 0.
+    """Return the commit after the last text of the calls that `batch` deletes, or 0.
 
     A final call logs no text after its result. A moved program can be deleted in its next shard.
     """
-    if not (batch.programs or batch.dropped_programs):
+    if not (batch.programs or batch.dropped_programs or transaction.erased_calls):
         return 0
     if (transaction.moved_rows and transaction.moved_rows.dropped_keys) or any(
         program.is_deleted and program.call_count > len(program.history)

@@ -18,10 +18,9 @@ from plas.scheduler.state.commits import CommitQueue, encode_record
 from plas.scheduler.state.history import decode_call, decode_summary
 from plas.scheduler.state.lost_data import LOST_PROMPT_LOCATION, LOST_RESULT_ID, LOST_ROW
 from plas.scheduler.state.reads import PendingRead
-from plas.scheduler.state.records import ImportRecord, ProgramSnapshot
+from plas.scheduler.state.records import NO_LOCATION, ImportRecord, ProgramSnapshot
 from plas.store.interface import ProgramStatus, ReadProgram, ReadResult, StoredProgram
 
-NO_LOCATION = (0, 0, 0)
 MAX_BACKLOG_BYTES = 64 << 20
 """Of a cell's uncommitted pages, besides one per shard. One commit can hold all of them."""
 

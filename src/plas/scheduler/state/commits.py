@@ -76,6 +76,8 @@ class Transaction(msgspec.Struct):
     results: list[tuple[int, Call]] = []
     summaries: dict[str, list[bytes]] = {}
     """The summaries of `results`, by program."""
+    erased_calls: dict[str, list[CallSummary]] = {}
+    """By program, the former summaries of the calls whose text this commit drops."""
     snapshot_bytes: int = 0
     """The size of the histories that `reserve_snapshot` has added to this commit."""
     attached_bytes: int = 0

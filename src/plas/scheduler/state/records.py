@@ -16,6 +16,7 @@ from plas.protocol.usage import UsageRecord
 PromptLocation = tuple[int, int, int]
 """The commit that logged a call's text, and the offset and length in that commit's prompts."""
 PACKED_LOCATION = struct.Struct("<QII")
+NO_LOCATION = (0, 0, 0)
 
 Outages = tuple[tuple[float, float], ...]
 """The start and end of each interval in which a shard could not serve, in ascending order."""

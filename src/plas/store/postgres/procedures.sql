@@ -314,6 +314,7 @@ DECLARE
     logged_number bigint;
     changes jsonb;
     dropped_key text;
+    dropped_index integer;
 BEGIN
     SELECT commit_number INTO applied_number FROM archive_positions
         WHERE shard = archived_shard AND commit_number < last_number FOR UPDATE;
@@ -340,11 +341,17 @@ BEGIN
             SELECT archived_shard, 'a', get_child_key(item ->> 0, int4send(item[1]::integer))
             FROM jsonb_array_elements(changes['added']) AS item ON CONFLICT DO NOTHING;
         END IF;
-        FOR dropped_key IN SELECT jsonb_array_elements_text(changes['dropped']) LOOP
+        FOR dropped_key, dropped_index IN
+            SELECT CASE jsonb_typeof(item) WHEN 'array' THEN item ->> 0 ELSE item #>> '{}' END,
+                item[1]::integer
+            FROM jsonb_array_elements(changes['dropped']) AS item
+        LOOP
             DELETE FROM archived_prompts WHERE shard = archived_shard AND key = dropped_key
-            AND get_row_id(shard, key) = get_row_id(archived_shard, dropped_key);
-            DELETE FROM stored_keys WHERE ctid = ANY (
-                ARRAY(SELECT tid FROM list_child_keys(archived_shard, 'a', dropped_key)));
+            AND get_row_id(shard, key) = get_row_id(archived_shard, dropped_key)
+            AND (dropped_index IS NULL OR call_index = dropped_index);
+            DELETE FROM stored_keys WHERE ctid = ANY (ARRAY(
+                SELECT tid FROM list_child_keys(archived_shard, 'a', dropped_key)
+                WHERE dropped_index IS NULL OR suffix = int4send(dropped_index)));
         END LOOP;
     END LOOP;
     IF applied_number < last_number THEN

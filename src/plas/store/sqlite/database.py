@@ -392,7 +392,11 @@ class SqliteDatabase:
         )
         self._execute_many(
             "DELETE FROM archived_prompts WHERE shard = ? AND key = ?",
-            [(shard, key) for key in batch.dropped_prompts],
+            [(shard, key) for key in batch.dropped_prompts if isinstance(key, str)],
+        )
+        self._execute_many(
+            "DELETE FROM archived_prompts WHERE shard = ? AND key = ? AND call_index = ?",
+            [(shard, *call) for call in batch.dropped_prompts if not isinstance(call, str)],
         )
         for table in ("programs", "call_index"):
             self._execute_many(

@@ -1,0 +1,50 @@
+"""The text of a deleted response leaves a whole fleet, and its program carries on."""
+
+import sqlite3
+from contextlib import closing
+
+from tests.fault_simulation.fleet.history import Request
+from tests.fault_simulation.test_session_programs import (
+    build_call,
+    list_names,
+    run_call,
+    send_request,
+)
+from tests.fault_simulation.test_stale_stores import start_fleet
+
+__all__ = ["start_fleet"]
+
+
+def is_stored(fleet, text, cells):
+    for cell in cells:
+        with closing(sqlite3.connect(fleet.get_store_path(cell) / "store.sqlite")) as connection:
+            if any(text.encode().hex().upper() in line for line in connection.iterdump()):
+                return True
+    return False
+
+
+def test_program_with_an_erased_response_moves_and_continues(start_fleet):
+    fleet, program_ids = start_fleet(), [*list_names("p", 0)[:2], *list_names("p", 1)[:2]]
+
+    def create_response(program_id, text, **fields):
+        return run_call(fleet, "responses", text, None, program_id, f"{text}-text", **fields).body
+
+    kept = {program_id: create_response(program_id, "kept") for program_id in program_ids}
+    for program_id in program_ids:
+        deleted = create_response(
+            program_id, "private", previous_response_id=kept[program_id]["id"]
+        )
+        assert is_stored(fleet, "private-text", [0])
+        assert (
+            send_request(fleet, Request("DELETE", f"/v1/responses/{deleted['id']}")).status == 200
+        )
+    fleet.simulation.run_for(130)
+    assert not is_stored(fleet, "private-text", [0])
+    fleet.resize(2)
+    assert is_stored(fleet, "kept-text", [1]) and not is_stored(fleet, "private-text", [0, 1])
+    for program_id, first in kept.items():
+        assert create_response(program_id, "kept") == first
+        follow_up = create_response(program_id, "next", previous_response_id=first["id"])
+        assert follow_up["usage"]["input_tokens"] > first["usage"]["total_tokens"]
+        repeat = build_call("responses", "private", None, program_id)
+        assert send_request(fleet, repeat).status == 410
