@@ -230,18 +230,23 @@ def test_retry_avoids_the_engine_that_failed_it_and_caches_its_context():
     assert fleet.get_engine_index(call) == 1
 
 
-@pytest.mark.parametrize("has_successors", [False, True])
-def test_inferred_end_releases_a_context_only_if_successors_are_rare(has_successors):
-    fleet = PlasFleet(2)
+@pytest.mark.parametrize(
+    ("last_engine", "extends_history", "expected_releases"),
+    [("", False, [(0, "p9")]), ("e1", False, [(1, "p9")]), ("e1", True, [])],
+)
+def test_inferred_end_releases_a_context_unless_successors_extend_it(
+    last_engine, extends_history, expected_releases
+):
+    fleet, history = PlasFleet(2), b""
     for index in range(10):
         fleet.commands.clear()
-        fleet.add_program(f"p{index}", last_engine="e1" if has_successors and index else "")
-        call = fleet.submit_call(f"p{index}", 20_000)
+        fleet.add_program(f"p{index}", last_engine=last_engine if index else "")
+        call = fleet.submit_call(f"p{index}", 2000, context=history)
+        history = call.prompt if extends_history else b""
         fleet.finish_call(call)
         call.program.has_ended = True
         fleet.remove_program(call.program)
-    assert fleet.get_engine_index(call) == has_successors
-    assert fleet.list_releases() == ([] if has_successors else [(0, "p9")])
+    assert fleet.list_releases() == expected_releases
 
 
 def test_large_pool_applies_additions_together_and_then_uses_every_engine(monkeypatch):

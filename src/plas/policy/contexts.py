@@ -17,6 +17,9 @@ MAX_BRANCH_COUNT = 128
 """This many recent branches of a program are remembered."""
 MAX_RETURN_SHARE = 0.2
 """Abandoned contexts are released only while programs return to fewer than this share of them."""
+FIRST_PROMPTS_PER_ENGINE = 1024
+PROMPT_END_BYTES = 2 * SEGMENT_BYTES
+"""A program's first prompt is recognized by its last two messages."""
 
 
 class Branch(msgspec.Struct, gc=False):
@@ -57,6 +60,8 @@ class ProgramState(msgspec.Struct, gc=False, eq=False):
     """The latest call whose context the program has abandoned."""
     prefix: bytes = b""
     """Its first prompt without the last message, which later programs can share."""
+    extends_predecessor: bool = False
+    """Whether its first prompt contains that of an earlier program, as a whole history does."""
 
     def predict_open_service_us(self) -> float:
         """Return the expected service of all open calls but one.
@@ -151,6 +156,7 @@ class ContextTracker:
         self._idle: OrderedDict[ProgramState, Binding] = OrderedDict()
         self._branch_returns = _ReturnRate()
         self._successors = _ReturnRate()
+        self._first_prompt_ends: OrderedDict[bytes, None] = OrderedDict()
 
     def add_program(self, program: Program, member: PoolMember, tenant: Tenant) -> None:
         counted_total_us = program.attained_service_us if member.service_us else 0
@@ -158,7 +164,20 @@ class ContextTracker:
             tenant, member.service_us, counted_total_us, program.is_batch
         )
         self._states[member.tenant, member.program_id] = state
-        self._successors.return_count += bool(member.last_engine and not member.service_us)
+
+    def record_first_call(self, call: OpenCall, state: ProgramState) -> None:
+        """A successor counts as a return only if it needs more than its predecessor's `prefix`."""
+        prompt, ends = call.prompt, self._first_prompt_ends
+        state.prefix = prompt[:-SEGMENT_BYTES]
+        if call.member.last_engine and not call.member.service_us:
+            starts = range(0, len(prompt), SEGMENT_BYTES)
+            state.extends_predecessor = any(
+                prompt[i : i + PROMPT_END_BYTES] in ends for i in starts
+            )
+            self._successors.return_count += state.extends_predecessor
+        ends[prompt[-PROMPT_END_BYTES:]] = None
+        if len(ends) > FIRST_PROMPTS_PER_ENGINE * len(self._pool.loads):
+            ends.popitem(last=False)
 
     def remove_program(self, program: Program, member: PoolMember) -> list[EngineLoad]:
         """Return the engines that should release the contexts of `member`."""
@@ -205,8 +224,6 @@ class ContextTracker:
         if call.record.parent == state.abandoned_call_id:
             state.abandoned_call_id = ""
             self._branch_returns.return_count += 1
-        if state.last_load is None and not call.parent_tokens:
-            state.prefix = call.prompt[:-SEGMENT_BYTES]
         state.bound_count += 1
         state.last_load = load
         if load not in state.loads:

@@ -13,7 +13,14 @@ from plas.policy.batching import MAX_LATENESS_S
 from plas.policy.contexts import Branch, get_program_state
 from plas.policy.engines import CANDIDATE_COUNT, EngineLoad, EnginePool
 from plas.policy.parameters import STORE_DEFAULTS, PlasParameters
-from plas.policy.placement import BORROWED_LOAD, BoundCosts, Placement, has_slot
+from plas.policy.placement import (
+    BORROWED_LOAD,
+    HORIZON_STEPS,
+    BoundCosts,
+    Placement,
+    expect_return,
+    has_slot,
+)
 from plas.policy.prefix_index import Copies, Copy, PrefixIndex
 from plas.policy.priority import compute_alone_s
 from plas.policy.slack import TOLERATED_SLOWDOWN
@@ -22,9 +29,6 @@ from plas.policy.views import OpenCall
 from plas.protocol.priority import BACKGROUND, FOREGROUND, Priority, PriorityClass
 from plas.protocol.settings import PolicySettings
 
-HORIZON_STEPS = 50
-"""A placement compares the delays within this many steps. A call with this much tolerance for
-delay has half the weight of one without any."""
 LOW_LATENCY_STEPS = 40
 """A call with less tolerance, its prefill included, can use the reserved engines."""
 DUE_STEPS = 500
@@ -230,8 +234,7 @@ class DeadlinePlacement(Placement):
     ) -> None:
         if load.is_usable:
             self._store.devices[load].add_context(call.prompt_tokens, now)
-            alone_s = max(now - call.program.admitted_at - call.program.delay_s, 0.0)
-            load.slack.expect_return(self._compute_weight(alone_s), now)
+            expect_return(call, load, self._step_s, now)
             if parent is not None:
                 self._prefixes.extend_prompt(call.prompt, parent.prompt_size, load, now)
             elif not call.parent_tokens:

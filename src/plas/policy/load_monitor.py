@@ -8,7 +8,13 @@ from plas.policy.admission import Admission
 from plas.policy.contexts import ProgramState
 from plas.policy.demand import DemandAverages, DemandEstimator
 from plas.policy.parameters import PlasParameters
-from plas.policy.priority import HISTORY_S, SavedScale, ServiceScale, update_relaxation
+from plas.policy.priority import (
+    HISTORY_S,
+    SavedScale,
+    ServiceScale,
+    measure_alone_s,
+    update_relaxation,
+)
 from plas.policy.shares import TenantShares
 from plas.policy.tenants import SavedTenant, Tenants
 from plas.policy.views import OpenCall
@@ -18,11 +24,6 @@ MEASURE_INTERVAL_S = 4.0
 SCALE_INTERVAL_S = 10.0
 DEFERRABLE_AGE_S = 60.0
 """A program that would have run this long alone has the slack to wait in the queue."""
-
-
-def _compute_alone_s(call: OpenCall) -> float:
-    """Return how long the program would have run alone before `call`."""
-    return call.runnable_at - call.program.admitted_at - call.program.delay_s
 
 
 class SavedState(msgspec.Struct):
@@ -74,8 +75,9 @@ class LoadMonitor:
 
     def is_young(self, call: OpenCall, state: ProgramState) -> bool:
         """Return whether `call` is within the service scale, and cannot be deferred."""
-        is_deferrable = self._has_store and _compute_alone_s(call) > DEFERRABLE_AGE_S
-        return not is_deferrable and self._is_within_scale(state)
+        if self._has_store and measure_alone_s(call.program, call.runnable_at) > DEFERRABLE_AGE_S:
+            return False
+        return self._is_within_scale(state)
 
     def _is_within_scale(self, state: ProgramState) -> bool:
         """A batch program has no service scale, and is young until its first service."""

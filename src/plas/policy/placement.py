@@ -11,6 +11,7 @@ from plas.policy.engines import ASSUMED_SPEC, EngineLoad, EnginePool
 from plas.policy.migration import is_worth_moving
 from plas.policy.parameters import PlasParameters
 from plas.policy.prefix_index import Copies, Copy, PrefixIndex
+from plas.policy.priority import measure_alone_s
 from plas.policy.promotion import estimate_promotion_us
 from plas.policy.views import OpenCall
 from plas.protocol.priority import FOREGROUND, Priority, PriorityClass
@@ -25,6 +26,9 @@ DEADLINE_SLACK_S = 7.0
 DEADLINE_LOAD = 0.2
 """For a recompute, each call without slack counts as this share of a step's overhead, or of the
 cache. Recomputes thus gather on the engines that can run long steps."""
+HORIZON_STEPS = 50
+"""A placement by deadline compares the delays within this many steps. A call with this much
+tolerance for delay has half the weight of one without any."""
 BORROWED_LOAD = 0.5
 """A borrowed engine counts as slower by this share of a step's overhead. Its shards see each
 other's calls late, and would otherwise all choose it at once."""
@@ -45,6 +49,12 @@ def has_slot(call: OpenCall, load: EngineLoad, priority_class: PriorityClass) ->
     can_preempt = priority_class is FOREGROUND and load.spec.can_preempt
     used_count = load.foreground_call_count if can_preempt else load.call_count
     return used_count - load.excluded_count < load.slot_count and not load.excludes_call(call)
+
+
+def expect_return(call: OpenCall, load: EngineLoad, step_s: float, now: float) -> None:
+    """Keep long prefills off `load` for a while if the program of the ended `call` is short."""
+    alone_s = max(measure_alone_s(call.program, now), 0.0)
+    load.slack.expect_return(1 / (1 + alone_s / (HORIZON_STEPS * step_s)), now)
 
 
 def _rank_for_promotion(load: EngineLoad) -> tuple[bool, bool, float]:
@@ -189,7 +199,7 @@ class Placement:
     def record_release(
         self, call: OpenCall, load: EngineLoad, parent: Branch | None, now: float
     ) -> None:
-        """With `has_store`, the attempt of `call` has ended. It has extended the `parent`."""
+        """The attempt of `call` has ended. With `has_store`, `parent` is the branch it extended."""
 
     def estimate_backlog_us(self, call: OpenCall, now: float) -> int:
         """Return the engine time that the queued `call` needs once per drain time."""

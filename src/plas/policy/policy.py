@@ -274,8 +274,8 @@ class PlasPolicy:
         has_store = self._placement.has_store
         parent = state.find_branch(call) if has_store else None
         load = self._contexts.release_call(call, state, report, now)
+        self._placement.record_release(call, load, parent, now)
         if has_store:
-            self._placement.record_release(call, load, parent, now)
             self._contexts.expire_idle(now)
         had_no_slot = load.call_count + load.spare_call_count + 1 >= load.slot_count
         if had_no_slot or (has_store and self._queue.call_count):
@@ -411,6 +411,8 @@ class PlasPolicy:
         state = get_program_state(call.member)
         self._contexts.deactivate(state)
         if not state.call_count:
+            if state.last_load is None and not call.parent_tokens:
+                self._contexts.record_first_call(call, state)
             self._slots.add_program(call.member.tenant, state.max_slot_count, state.is_batch)
         state.call_count += 1
         if (token_count := call.prompt_tokens + call.record.output_tokens) > SLOT_TOKENS:

@@ -8,7 +8,7 @@ from operator import mul, neg, sub
 
 import msgspec
 
-from plas.policy.views import OpenCall
+from plas.policy.views import OpenCall, Program
 from plas.protocol.priority import Priority
 
 TARGET_EXPONENT = 2.0
@@ -124,11 +124,16 @@ def update_relaxation(relaxation: float, limit_share: float, elapsed_s: float) -
     return min(max(decayed, (limit_share - low) / (high - low)), 1.0)
 
 
+def measure_alone_s(program: Program, until: float) -> float:
+    """Return how long `program` would have run alone, if it has had no further delay by `until`."""
+    return until - program.admitted_at - program.delay_s
+
+
 def _measure_program(call: OpenCall, now: float) -> tuple[float, float]:
     """Return how long the program of the waiting `call` would have run alone, and its delay."""
     program = call.program
-    delay_s = program.delay_s + now - max(call.runnable_at, program.last_active_at)
-    return now - program.admitted_at - delay_s, delay_s
+    waits_since = max(call.runnable_at, program.last_active_at)
+    return measure_alone_s(program, waits_since), program.delay_s + now - waits_since
 
 
 def compute_priority(

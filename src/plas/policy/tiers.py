@@ -3,9 +3,17 @@
 import math
 
 from plas.policy.batching import SLACK_HORIZON_STEPS
+from plas.policy.contexts import Branch, get_program_state
 from plas.policy.engines import EngineLoad
 from plas.policy.parameters import TIERED_DEFAULTS
-from plas.policy.placement import BORROWED_LOAD, DEADLINE_LOAD, DEADLINE_SLACK_S, Placement
+from plas.policy.placement import (
+    BORROWED_LOAD,
+    DEADLINE_LOAD,
+    DEADLINE_SLACK_S,
+    Placement,
+    expect_return,
+)
+from plas.policy.prefix_index import Copies
 from plas.policy.views import OpenCall
 from plas.protocol.cost_model import PS_PER_S
 from plas.protocol.priority import BACKGROUND, FOREGROUND, Priority, PriorityClass
@@ -55,7 +63,8 @@ class TieredPlacement(Placement):
             if load.handle.share.is_borrowed and load not in matches:
                 step_s += BORROWED_LOAD * spec.cost_model.step_overhead_s
             prefill_s = spec.cost_model.compute_prefill_ps(stored_tokens, new_tokens) / PS_PER_S
-            cost_s = SLACK_HORIZON_STEPS * step_s + DEADLINE_LOAD * load.deadline_weight * prefill_s
+            weight = DEADLINE_LOAD * load.deadline_weight + load.slack.compute_return_weight(now)
+            cost_s = SLACK_HORIZON_STEPS * step_s + weight * prefill_s
             # A prefill or a load delays both this call and the next one, so each counts twice.
             if load.prefills_end_at > now:
                 cost_s += 2 * (load.prefills_end_at - now)
@@ -71,6 +80,22 @@ class TieredPlacement(Placement):
             best.prefills_end_at = max(best.prefills_end_at, now) + best_prefill_s / best.spec.speed
             best.loads_end_at = max(best.loads_end_at, now) + best_load_s
         return best
+
+    def record_release(
+        self, call: OpenCall, load: EngineLoad, parent: Branch | None, now: float
+    ) -> None:
+        expect_return(call, load, load.overhead_s, now)
+
+    def _match_context(self, call: OpenCall, cached: EngineLoad | None, now: float) -> Copies:
+        """Return only the longest copies, because a transfer releases the copy at its source."""
+        copies = super()._match_context(call, cached, now)
+        if cached in copies and not (
+            call.parent_tokens or get_program_state(call.member).extends_predecessor
+        ):
+            # The predecessor's engine can lack most of the prompt, as after a compaction.
+            copies = self._prefixes.match_prompt(call.prompt)[0] or copies
+        max_tokens = max((copy.token_count for copy in copies.values()), default=0)
+        return {load: copy for load, copy in copies.items() if copy.token_count == max_tokens}
 
     def _list_spare_engines(
         self, call: OpenCall, priority_class: PriorityClass
