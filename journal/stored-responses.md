@@ -34,6 +34,6 @@ summary, which says that the call has neither. Takeovers, resizes and the purge 
 knows of erasure. A list of erased calls in the record would have needed a check in each of them.
 
 A page of results can be read after the erasure of one of its calls. A short page used to prove that the program was deleted, so that
-read now gets a retryable error instead of 410.
+read now checks the program's row, and gets a retryable error unless that is a tombstone.
 
 A long poll for results first never returned after a deleted last call: it waited for exactly the next sequence number.

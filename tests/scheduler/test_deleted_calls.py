@@ -146,3 +146,6 @@ def test_page_of_results_that_crosses_an_erasure_does_not_report_a_deleted_progr
     delete_call(harness, "c1")
     assert harness.replies[-1][0].code == "scheduler_overloaded"
     assert list_results(harness, 0, 9) == ["c0"]
+    harness.shard.handle_request(GATEWAY_PEER, calls.GetResults(-2, 0, "t", "p", 0, 9), harness.now)
+    harness.send(calls.DeleteProgram)
+    assert harness.replies[-2][0].code == "program_deleted"

@@ -7,7 +7,7 @@ from plas.protocol import calls
 from plas.protocol.call_keys import describe_expired_call, get_root, is_generated_call_id
 from plas.protocol.calls import ProgramRequest, Wait
 from plas.protocol.engines import Poll
-from plas.protocol.routing import SESSION_SEPARATOR, build_stored_id
+from plas.protocol.routing import SESSION_SEPARATOR, build_program_key, build_stored_id
 from plas.scheduler.core import model_selection, submission
 from plas.scheduler.core.admission import Admission
 from plas.scheduler.core.call_index import get_call_digest
@@ -26,10 +26,10 @@ from plas.scheduler.state.commits import CommitQueue
 from plas.scheduler.state.entities import OpenCall, Program, Waiter
 from plas.scheduler.state.history import decode_call, select_page
 from plas.scheduler.state.prompt_read import plan_prompt_reads
-from plas.scheduler.state.reads import build_loss_error
+from plas.scheduler.state.reads import PendingRead, build_loss_error
 from plas.scheduler.state.records import CallSummary
 from plas.scheduler.state.volatile_prompts import VolatilePrompts
-from plas.store.interface import ReadResults
+from plas.store.interface import TOMBSTONE_STATUSES, ReadProgram, ReadResult, ReadResults
 
 # The costs of describing an open call and of skipping a summary, in the unit of `reserve_scan`.
 OPEN_CALL_SCAN_LENGTH = 4
@@ -218,13 +218,23 @@ class RequestHandler:
         expected_bytes: int,
         build_reply: Callable[[int, list[calls.Call]], calls.AnyReply],
     ) -> None:
-        def decode_results(bodies: list[bytes]) -> calls.AnyReply:
+        def decode_results(bodies: list[bytes]) -> calls.AnyReply | None:
             if len(bodies) == len(read.result_ids):
                 return build_reply(waiter.request_id, list(map(decode_call, bodies)))
-            if build_reply is calls.Results:  # The repeat shows whether the program remains.
-                message = "a deletion has changed the results during the read"
-                return calls.Error(waiter.request_id, "scheduler_overloaded", message)
-            return build_deleted_error(waiter.request_id, program_id)
+            if build_reply is not calls.Results:
+                return build_deleted_error(waiter.request_id, program_id)
+            row_read = ReadProgram(build_program_key(tenant, program_id))
+            pending = PendingRead(tenant, program_id, row_read, reject_page, on_loss=report_loss)
+            self._commits.reads.add(pending)
+            return None
+
+        def reject_page(result: ReadResult, _now: float) -> None:
+            """A deletion of the program, or of one of its calls, has preceded the read."""
+            error = build_deleted_error(waiter.request_id, program_id)
+            if result.programs and result.programs[0].status not in TOMBSTONE_STATUSES:
+                message = "a call of this page of results was deleted during the read"
+                error = calls.Error(waiter.request_id, "scheduler_overloaded", message)
+            self._commits.add_reply(waiter.peer, error)
 
         def report_loss(_now: float) -> None:
             self._commits.add_reply(waiter.peer, build_loss_error(waiter.request_id))

@@ -225,19 +225,20 @@ class CommitQueue:
         peer: int,
         owner: tuple[str, str],
         reads: Sequence[tuple[Read, int]],
-        build_reply: Callable[..., AnyReply],
+        build_reply: Callable[..., AnyReply | None],
         on_loss: Callable[[float], None],
     ) -> None:
         """Reply after the commit that completes `reads`. See `ReadQueue.gather_values`.
 
         `owner` is a tenant and a program ID. `build_reply` must use no mutable state of the shard.
+        It returns None if it replies later.
         """
-        self.reads.gather_values(
-            *owner,
-            reads,
-            lambda *values: self._messages.append((peer, build_reply(*values))),
-            on_loss,
-        )
+
+        def send_reply(*values: list[bytes]) -> None:
+            if (reply := build_reply(*values)) is not None:
+                self._messages.append((peer, reply))
+
+        self.reads.gather_values(*owner, reads, send_reply, on_loss)
 
     def add_preview(self, waiter: Waiter, delta: TextDelta) -> None:
         """A preview waits only to stay behind an earlier reply to `waiter`."""
