@@ -10,19 +10,31 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import time
+import traceback
 from collections import Counter, defaultdict
 from contextlib import suppress
 from pathlib import Path
 from zlib import crc32
 
 PHASES = ("request", "admission", "host", "result", "reply")
+STALL_S = 0.1
 WAITS_QUERY = """
 SELECT coalesce(wait_event, 'CPU') FROM pg_stat_activity
 WHERE backend_type = 'client backend' AND state = 'active' AND pid <> pg_backend_pid()
 """
+WAL_QUERY = """
+SELECT coalesce(regexp_replace(replace(class.relname, coalesce(parent.oid, 1)::text,
+    coalesce(parent.relname, '')), '_\\d+|pg_', '', 'g'), 'other'),
+    sum(record_length - block_fpi_length), sum(block_fpi_length)
+FROM pg_get_wal_block_info($1, $2, false) AS block
+LEFT JOIN pg_class AS class USING (relfilenode)
+LEFT JOIN pg_class AS parent ON parent.oid::text = substring(class.relname, 'toast_(\\d+)')
+WHERE block_id = 0 GROUP BY 1 ORDER BY 2 DESC
+""".replace("$1", "%s::pg_lsn").replace("$2", "%s::pg_lsn")
 BYTES_QUERY = """
 SELECT 'WAL', pg_current_wal_lsn() - '0/0'
 UNION ALL SELECT 'full pages', wal_fpi * 8192 FROM pg_stat_wal
@@ -45,7 +57,21 @@ def install_probes(directory):
     def get_key(program_id, call_id):
         return crc32(program_id.encode()) % 32 == 0 and f"{program_id} {call_id}"
 
+    def restart_stall_timer():
+        signal.setitimer(signal.ITIMER_REAL, STALL_S)
+        if stall:
+            role = next(
+                (r for r in ("scheduler", "gateway", "engine") if r in sys.orig_argv), "client"
+            )
+            times_s = time.time() - marks[0], time.thread_time() - marks[1]
+            log_event("stall", f"{role} {stall.pop()} cpu {times_s[1]:.2f}", times_s[0])
+        marks[:] = time.time(), time.thread_time()
+
+    def record_stall(_number, frame):
+        stall[:] = ["<".join(item.name for item in traceback.extract_stack(frame)[:-3:-1])]
+
     async def send_call(session, call, messages):
+        restart_stall_timer()
         log_event(key := get_key(session.program_id, call.call_id), 0, 0)
         answer = await original_send_call(session, call, messages)
         log_event(key, 5, (answer.timing.shard_queue_s + answer.timing.engine_s) / 40)
@@ -63,6 +89,7 @@ def install_probes(directory):
         original_receive_messages(server, connection, messages)
 
     def write_messages(connection, messages):
+        restart_stall_timer()
         for message in messages:
             if type(message) is CallState and (connection, message.request_id) in keys:
                 log_event(keys.pop((connection, message.request_id)), 4, 0)
@@ -81,13 +108,21 @@ def install_probes(directory):
 
     keys, log = {}, os.open(f"{directory}/{os.getpid()}.events", os.O_WRONLY | os.O_CREAT)
     original_send_call, NativeSession.send_call = NativeSession.send_call, send_call
+    stall, marks = [], []
+    signal.signal(signal.SIGALRM, record_stall)
+    original_write_messages = rpc.Connection._write_messages
+
+    def write_unlogged_messages(connection, messages):
+        restart_stall_timer()
+        original_write_messages(connection, messages)
+
+    rpc.Connection._write_messages = write_unlogged_messages
     if "scheduler" in sys.orig_argv:
         from plas.protocol.calls import CallState, Submit
         from plas.protocol.engines import CommandFrame, Dispatch, Finished, ReportFrame
         from plas.scheduler.server.driver import CommitPipeline, SchedulerServer
 
         original_receive_messages = SchedulerServer.receive_messages
-        original_write_messages = rpc.Connection._write_messages
         original_try_commit = CommitPipeline._try_commit
         SchedulerServer.receive_messages = receive_messages
         rpc.Connection._write_messages = write_messages
@@ -125,6 +160,19 @@ def read_counters(root, connection):
     return counters
 
 
+def read_wal_shares(connection, size_bytes=100 << 20):
+    """Return each table's and index's share of the latest WAL."""
+    connection.execute("CREATE EXTENSION pg_walinspect")
+    [(end,)] = connection.execute("SELECT pg_current_wal_flush_lsn() - '0/0'")
+    size_bytes = min(size_bytes, end // 2)
+    bounds = [f"{int(lsn) >> 32:X}/{int(lsn) % 2**32:X}" for lsn in (end - size_bytes, end)]
+    shares = Counter()
+    for name, record_bytes, page_bytes in connection.execute(WAL_QUERY, bounds):
+        shares[name] = record_bytes / float(size_bytes)
+        shares[f"{name} pages"] = page_bytes / float(size_bytes)
+    return shares
+
+
 def connect_to_primary(directory):
     import psycopg
 
@@ -145,16 +193,28 @@ def connect_to_primary(directory):
     )
 
 
-def print_phases(directory, started_at, ended_at):
+def print_phases(directory, started_at, ended_at, waits):
     import numpy as np
 
-    calls, commits_ms = defaultdict(dict), []
+    calls, commits_ms, stalls, slow_commits = defaultdict(dict), [], [], defaultdict(list)
     for path in directory.glob("*.events"):
         for at, key, index, duration_s in map(json.loads, path.read_text().splitlines()):
-            if key != "commit":
+            if key == "stall":
+                if started_at - 8 <= at < ended_at:
+                    stalls.append((duration_s, at - duration_s - started_at, index))
+            elif key != "commit":
                 calls[key].setdefault(index, (at, duration_s))
             elif started_at <= at < ended_at:
                 commits_ms.append(duration_s * 1000)
+                if duration_s > STALL_S:
+                    slow_commits[int(at - duration_s - started_at)].append((duration_s, at, path))
+    for duration_s, at, text in sorted(stalls, reverse=True)[:4]:
+        print(f"stall of {len(stalls)}: {at:.1f} +{duration_s:.2f} {text}")
+    for items in sorted(slow_commits.values(), key=max, reverse=True)[:3]:
+        duration_s, at, _ = max(items)
+        names = Counter(n for t, ns in waits if at - duration_s < t < at for n in ns).most_common(3)
+        print(f"slow commit {at - duration_s - started_at:.1f} +{duration_s:.2f}", end=" ")
+        print(f"in {len({item[2] for item in items})} schedulers", *(f"{n} {c}" for n, c in names))
     rows = []
     for events in calls.values():
         if len(events) == 6 and started_at <= events[5][0] < ended_at:
@@ -175,7 +235,6 @@ def print_counters(counters, call_count, duration_s):
         )
         return ", ".join(f"{name} {value:.4g}" for name, value in items if value >= minimum)
 
-    print("per call: user us, kernel us, run queue us, bytes")
     for name in sorted({name for name, _ in counters} - {"machine", "primary"}):
         kinds = ("user", "kernel", "run queue", "bytes")
         print(name, *(round(counters[name, kind] / call_count) for kind in kinds))
@@ -195,7 +254,7 @@ def main():
     script = str(Path(__file__).absolute())
     (directory / "sitecustomize.py").write_text(
         "import runpy, sys\n"
-        "if {'scheduler', '--multiprocessing-fork'} & set(sys.orig_argv):\n"
+        "if {'scheduler', 'gateway', 'engine', '--multiprocessing-fork'} & set(sys.orig_argv):\n"
         f"    runpy.run_path({script!r})['install_probes']({str(directory)!r})\n"
     )
     command = [sys.executable, "-m", "plas", "bench", "--store", "postgres", *options]
@@ -210,17 +269,23 @@ def main():
         with connect_to_primary(directory / "data") as connection:
             started_at, first, waits = time.time(), read_counters(bench, connection), []
             while time.time() < started_at + duration_s - 2:
-                waits.append([name for (name,) in connection.execute(WAITS_QUERY)])
+                waits.append((time.time(), [name for (name,) in connection.execute(WAITS_QUERY)]))
                 time.sleep(0.05)
             ended_at, last = time.time(), read_counters(bench, connection)
+            wal_shares = read_wal_shares(connection)
         assert bench.wait() == 0, "the benchmark has failed"
         report = json.loads((directory / "report.json").read_text())
         print_counters(
             last - first, report["calls_per_s"] * (ended_at - started_at), ended_at - started_at
         )
-        counts = Counter(name for names in waits for name in names).most_common(6)
+        wal_bytes = (
+            (last - first)["primary", "WAL"] / report["calls_per_s"] / (ended_at - started_at)
+        )
+        sizes = ((name, round(share * wal_bytes)) for name, share in wal_shares.most_common(14))
+        print("WAL:", ", ".join(f"{name} {size}" for name, size in sizes))
+        counts = Counter(name for _, names in waits for name in names).most_common(6)
         print("backends:", ", ".join(f"{name} {count / len(waits):.1f}" for name, count in counts))
-        print_phases(directory, started_at, ended_at)
+        print_phases(directory, started_at, ended_at, waits)
     finally:
         with suppress(psutil.NoSuchProcess):
             bench.terminate()
