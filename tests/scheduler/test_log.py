@@ -1,5 +1,6 @@
 """Compaction bounds the log, and keeps everything that a program still needs."""
 
+import math
 import random
 from itertools import count
 
@@ -10,7 +11,7 @@ from plas.protocol.engines import Dispatch
 from plas.scheduler.core import submission
 from plas.scheduler.log import compaction
 from plas.scheduler.log import writer as log
-from plas.scheduler.log.compaction import LogLimits
+from plas.scheduler.log.compaction import ENTRY_SHARE, Compaction, LogLimits
 from plas.scheduler.state import commits, reads
 from plas.store.sqlite import reads as sqlite
 from tests.scheduler.shard_harness import build_finished
@@ -82,6 +83,20 @@ def test_replayed_bytes_do_not_grow_with_finished_programs(build_harness):
     assert sum(map(len, records)) == sizes[-1]
     assert max(sizes[100:]) < min(1.1 * max(sizes[100:200]), 18_000)
     assert len(harness.acquire_shard(harness.shard.epoch + 1).programs.live) == 10
+
+
+@pytest.mark.parametrize("entry_bytes_per_s", [50_000, 500_000, 5_000_000])
+def test_snapshots_take_the_same_share_of_the_entries_at_any_rate(entry_bytes_per_s):
+    compaction = Compaction(LogLimits(compaction_interval_s=math.inf), 1, 1, [], 0, 0.0)
+    keys, entry_bytes, snapshot_bytes = ["program"] * 2000, 10_000, 0
+    for number in range(1, 10_001):
+        now = number * entry_bytes / entry_bytes_per_s
+        compaction.start_if_due(number, keys, now)
+        compaction.add_credit(entry_bytes, 0, now)
+        while compaction.get_next_key() is not None:
+            compaction.complete_key(1000)
+            snapshot_bytes += 1000
+    assert snapshot_bytes / (number * entry_bytes) == pytest.approx(ENTRY_SHARE, rel=0.05)
 
 
 @pytest.mark.parametrize("settings", [{"idle_timeout_s": 1.0}, {"log_limits": SMALL_LIMITS}])

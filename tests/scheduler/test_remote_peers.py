@@ -16,7 +16,7 @@ class Peer:
         self.silent_ticks, self.closed_at_tick, self.map_versions = 0, None, []
         server.accept_connection(self)
         server.receive_messages(self, [ping])
-        server._handle_inbox()
+        server._handle_inbox(0)
         self.map_versions.clear()
 
     def send(self, message):

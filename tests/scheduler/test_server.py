@@ -1,7 +1,7 @@
 """The scheduler's driver: its pipeline, its backlog, reloads and fatal errors."""
 
 import asyncio
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import closing
 
 import pytest
@@ -16,7 +16,7 @@ from plas.protocol.usage import GetUsage
 from plas.runtime.config import CellSettings, ClusterConfig
 from plas.scheduler.server import driver as server_module
 from plas.scheduler.server.driver import MIN_PREVIEWS_PER_GATEWAY, SchedulerServer
-from plas.scheduler.server.inbox import MAX_REQUESTS_PER_CYCLE
+from plas.scheduler.server.inbox import MAX_REQUESTS_PER_COMMIT
 from plas.scheduler.server.pipeline import choose_commit_interval_s
 from plas.store.interface import (
     CommitStatus,
@@ -221,16 +221,47 @@ def test_backlog_of_requests_is_committed_in_parts_and_delays_no_host(store):
             commit_numbers.append(shard._commits.transaction.number)
             handle_request(*arguments)
 
-        shard.handle_request, request_ids = record_request, range(3 * MAX_REQUESTS_PER_CYCLE)
+        shard.handle_request, request_ids = record_request, range(3 * MAX_REQUESTS_PER_COMMIT)
         requests = [calls.GetProgram(index, 0, "tenant", "program") for index in request_ids]
         server.receive_messages(gateway, requests)
         server.receive_messages(host, [ReportFrame(0, "host", 1, 0, 0.0, [])])
         await wait_until(lambda: len(gateway.error_codes) == len(requests))
         assert list(gateway.error_codes) == list(request_ids)
         assert commit_numbers[0] is None
-        assert max(Counter(commit_numbers).values()) == MAX_REQUESTS_PER_CYCLE
+        assert max(Counter(commit_numbers).values()) == MAX_REQUESTS_PER_COMMIT
         task.cancel()
 
+    asyncio.run(receive_backlog())
+
+
+def test_busy_scheduler_replies_between_two_halves_of_a_commit(monkeypatch, store):
+    async def receive_backlog():
+        store.is_available = True
+        server, gateway, task = start_server(store)
+        ticks = asyncio.create_task(server.run_ticks())
+        await wait_until(lambda: server._cycles_per_commit == 2)
+        ticks.cancel()
+        shard, reply_counts = server.shards[0], defaultdict(list)
+        handle_request = shard.handle_request
+
+        def record_request(*arguments):
+            reply_counts[shard._commits.transaction.number].append(len(gateway.error_codes))
+            handle_request(*arguments)
+
+        async def commit(batches):
+            await asyncio.sleep(0)
+            return store.database.commit(batches)
+
+        shard.handle_request, request_ids = record_request, range(4 * MAX_REQUESTS_PER_COMMIT)
+        store.commit, server._commit_interval_s = commit, 0.0
+        requests = [calls.GetProgram(index, 0, "tenant", "program") for index in request_ids]
+        server.receive_messages(gateway, requests)
+        await wait_until(lambda: len(gateway.error_codes) == len(requests))
+        assert max(map(len, reply_counts.values())) == MAX_REQUESTS_PER_COMMIT
+        assert any(counts[0] < counts[-1] for counts in reply_counts.values())
+        task.cancel()
+
+    monkeypatch.setattr(server_module, "BUSY_UTILIZATION", -1.0)
     asyncio.run(receive_backlog())
 
 

@@ -157,7 +157,7 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
             server.run_commits(),
             server.run_pacing(),
             server.balancing.link.run(),
-            server.poll_store_status(),
+            server.monitor.poll_store_status(),
             server.traces.run(),
             LogPurger(store, server.shards, server.slot_maps).run(),
             position_file.run_updates(),

@@ -14,6 +14,7 @@ from plas.scheduler.state.records import CompactionStart
 from plas.scheduler.state.usage import UsageKey
 
 # A compaction copies this share of the bytes of the commits' own entries, and the rate in addition.
+# The next one waits until the entries have paid for that addition too.
 # A lower share lengthens a takeover's replay. journal/call-rate-limit.md has the measurements.
 ENTRY_SHARE = 0.5
 MIN_BYTES_PER_S = 256 << 10
@@ -65,6 +66,8 @@ class Compaction:
         self._log_bytes = starts[-1].log_bytes if starts else 0
         self._started_at = starts[-1].started_at if starts else -math.inf
         self._entry_bytes = replayed_bytes
+        self._snapshot_bytes = 0
+        """Both count from the start of the last compaction."""
         self._credit_bytes = 0.0
         self._committed_at = now
 
@@ -82,8 +85,9 @@ class Compaction:
         return now - self._committed_at >= IDLE_COMMIT_INTERVAL_S
 
     def start_if_due(self, commit_number: int, keys: Iterable[CompactionKey], now: float) -> bool:
+        due_bytes = max(self._limits.compaction_interval_bytes, self._snapshot_bytes / ENTRY_SHARE)
         if self._remaining_keys is not None or not (
-            self._entry_bytes >= self._limits.compaction_interval_bytes or self.needs_commit(now)
+            self._entry_bytes >= due_bytes or self.needs_commit(now)
         ):
             return False
         self.starts = [start for start in self.starts if start.commit_number > self.log_start]
@@ -99,7 +103,7 @@ class Compaction:
             self.next_log_start = min(sufficient, default=commit_number)
         self.starts.append(CompactionStart(commit_number, now, self._log_bytes))
         self._remaining_keys = list(keys)
-        self._started_at, self._entry_bytes = now, 0
+        self._started_at, self._entry_bytes, self._snapshot_bytes = now, 0, 0
         return True
 
     def add_credit(self, entry_bytes: int, prompt_bytes: int, now: float) -> None:
@@ -114,6 +118,7 @@ class Compaction:
         assert self._remaining_keys
         self._remaining_keys.pop()
         self._log_bytes += snapshot_bytes
+        self._snapshot_bytes += snapshot_bytes
         self._credit_bytes -= snapshot_bytes
 
     def get_next_key(self) -> CompactionKey | None:

@@ -5,7 +5,7 @@ import logging
 import secrets
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from itertools import count
 
 from plas.policy.interface import PolicyFactory
@@ -15,9 +15,8 @@ from plas.protocol.calls import Error, Request, Submit, SupplyPrompt, Unsubscrib
 from plas.protocol.engines import Hello, Previews, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMap
-from plas.protocol.statistics import GetStats, ShardStats, StoreStatus
+from plas.protocol.statistics import GetStats, ShardStats
 from plas.protocol.usage import GetUsage
-from plas.protocol.versions import PROTOCOL_VERSION
 from plas.protocol.wire import (
     Announcement,
     PeerRole,
@@ -30,10 +29,9 @@ from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
 from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.server.balancing import BalancingDriver
+from plas.scheduler.server.cell_monitor import CellMonitor
 from plas.scheduler.server.clock import WallClock
-from plas.scheduler.server.departures import DepartureTracker
-from plas.scheduler.server.host_registry import HostRegistry
-from plas.scheduler.server.inbox import MAX_REQUESTS_PER_CYCLE, Inbox, QueuedRequest
+from plas.scheduler.server.inbox import MAX_REQUESTS_PER_COMMIT, Inbox, QueuedRequest
 from plas.scheduler.server.leases import LEASE_S
 from plas.scheduler.server.model_publisher import ModelPublisher
 from plas.scheduler.server.peers import Peers
@@ -52,14 +50,15 @@ from plas.store.interface import (
     Batch,
     CommitStatus,
     Outcome,
-    StoreUnavailableError,
 )
 from plas.store.rollback import RollbackDetector
 
 # Every request holds memory until its commit ends, which takes as long as an outage of the store.
 MAX_BACKLOG_BYTES = 128 << 20
 EXPIRY_INTERVAL_TICKS = 8
-STORE_STATUS_INTERVAL_S = 1.0
+BUSY_UTILIZATION = 0.75
+"""Above this share of a core, the scheduler handles its inbox twice per commit. The replies of the
+previous commit then leave in between. See journal/call-rate-limit.md."""
 MIN_PREVIEWS_PER_GATEWAY = 8
 """A frame costs as much as this many previews. Fewer wait for others until the next commit."""
 FOLLOW_UP_TYPES = (Unsubscribe, SupplyPrompt)
@@ -88,20 +87,17 @@ class SchedulerServer:
         self.scheduler_addresses: list[str] = []
         self.store_heartbeat_at = time.monotonic()
         """When the store last answered a heartbeat."""
-        self.store_status: StoreStatus | None = None
-        self._store_status_at = 0.0
         self.recovery_version = 0
         """That of the last heartbeat's `Membership`."""
         self.traces = TraceSender(config.fleet_id, config.time_scale)
-        self._host_registry = HostRegistry()
         self._server_assigner = ServerAssigner()
-        self._departures = DepartureTracker()
         self._config = config
         self._name = name
         self._cell = cell
         self._store = store
         self._create_policy = create_policy
         self._peers = Peers()
+        self.monitor = CellMonitor(store, self._peers)
         self._has_events = asyncio.Event()
         self.balancing = BalancingDriver(
             config, cell, self, self._peers, self._stop_on_error, self._has_events.set
@@ -116,6 +112,7 @@ class SchedulerServer:
         self._message_count = 0
         self._min_preview_count = MIN_PREVIEWS_PER_GATEWAY
         self._commit_interval_s = 0.0
+        self._cycles_per_commit = 1
         self._wall_clock = WallClock()
 
     def read_clock(self) -> float:
@@ -141,8 +138,7 @@ class SchedulerServer:
             trace_sink=self.traces.records,
         )
         self.shards[index].hosts.extend_timeouts(remaining_lease_s)
-        self._host_registry.add_lost_hosts(self.shards[index].lost_hosts)
-        self._departures.merge_peak_counts(self.shards[index].peak_node_counts)
+        self.monitor.restore_lost_nodes(self.shards[index])
         self._configure_shards()
         self.balancing.repeat_summaries()
         logger.info(
@@ -157,7 +153,7 @@ class SchedulerServer:
         """Use the models, limits, tenants' settings and retention of a reloaded `config`."""
         self._config = config
         self._model_publisher.replace_config(config, is_requested)
-        self._host_registry.expire_hosts(self._wall_clock.get_time(), requires_replacement=False)
+        self.monitor.hosts.expire_hosts(self._wall_clock.get_time(), requires_replacement=False)
         self._configure_shards()
 
     def _configure_shards(self) -> None:
@@ -257,9 +253,7 @@ class SchedulerServer:
             self._handle_inbox(0, connection)
 
     def _handle_inbox(
-        self,
-        max_request_count: int = MAX_REQUESTS_PER_CYCLE,
-        only_connection: rpc.Connection | None = None,
+        self, max_request_count: int, only_connection: rpc.Connection | None = None
     ) -> None:
         with self._stop_on_error():
             for connection, messages in self._inbox.take_messages(only_connection).items():
@@ -331,11 +325,13 @@ class SchedulerServer:
             self._min_preview_count = MIN_PREVIEWS_PER_GATEWAY * gateway_count
             pools = (pool for shard in self.shards.values() for pool in shard.pools)
             has_servers = any(pool.engines.has_servers() for pool in pools)
+            utilization = (time.thread_time() - initial_cpu_s) / HEARTBEAT_INTERVAL_S
+            self._cycles_per_commit = 2 if utilization > BUSY_UTILIZATION else 1
             self._commit_interval_s = choose_commit_interval_s(
                 (self._message_count - initial_message_count) / HEARTBEAT_INTERVAL_S,
                 self._pipeline.commit_duration_s,
                 self._config.time_scale if has_servers else None,
-                (time.thread_time() - initial_cpu_s) / HEARTBEAT_INTERVAL_S,
+                utilization,
             )
             self._announce(includes_remote_peers=False)
             self._has_events.set()
@@ -348,12 +344,10 @@ class SchedulerServer:
         now, retention_s = self.read_clock(), self._config.retention_s
         is_reachable = self.has_store() and self._peers.hears_gateway(HEARTBEAT_INTERVAL_S)
         self._peers.update_slow_peers()
-        self._host_registry.expire_hosts(self._wall_clock.get_time())
-        self._departures.update(self._peers.pings, self.scheduler_addresses, time.monotonic())
-        lost_hosts = self._host_registry.list_lost_hosts()
+        self.monitor.record_lost_nodes(
+            self.shards.values(), self.scheduler_addresses, self._wall_clock.get_time()
+        )
         for shard in self.shards.values():
-            shard.lost_hosts = lost_hosts
-            shard.peak_node_counts = self._departures.get_peak_counts()
             shard.waiters.silent_peers = self._peers.silent_peers
             shard.hosts.renews_leases = self.has_store()
             shard.hosts.mark_slow_links(self._peers.slow_peers)
@@ -364,37 +358,30 @@ class SchedulerServer:
             if expires_programs and retention_s is not None:
                 shard.expire_programs(retention_s)
 
-    async def poll_store_status(self) -> None:
-        while True:
-            status, started_at = None, time.monotonic()
-            with suppress(StoreUnavailableError):
-                status = await self._store.read_status()
-                self._store_status_at = started_at
-            self.store_status = status
-            await asyncio.sleep(STORE_STATUS_INTERVAL_S)
-
     async def run_pacing(self) -> None:
         await pace_event_loop(lambda: self._message_count, self._config.batch_pause_s)
 
     async def run_commits(self) -> None:
         """Run until a shard raises an exception or the store a `StorePermanentError`."""
         try:
-            while True:
+            for cycle in count():
                 await self._has_events.wait()
                 # A reply of the store takes two iterations to reach `_apply_outcomes`, and the
                 # next batch would delay it by milliseconds.
                 await asyncio.sleep(0)
                 await asyncio.sleep(0)
                 self._has_events.clear()
-                deadline = time.monotonic() + self._commit_interval_s
-                self._handle_inbox()
+                deadline = time.monotonic() + self._commit_interval_s / self._cycles_per_commit
+                self._handle_inbox(MAX_REQUESTS_PER_COMMIT // self._cycles_per_commit)
                 if self._failure is not None:
                     raise self._failure
                 slot_map, shards = self.slot_maps.current, self.shards.values()
                 if proposal := self._model_publisher.propose_slot_map(slot_map, shards):
                     self.slot_maps.offer(proposal)
                 is_busy = True
-                if self._pipeline.has_capacity():
+                if cycle % self._cycles_per_commit:
+                    self._has_events.set()  # The next cycle commits what this one has changed.
+                elif self._pipeline.has_capacity():
                     with self._stop_on_error():
                         is_busy = self._start_commit()
                 if self._inbox.requests:
@@ -457,18 +444,10 @@ class SchedulerServer:
             now,
             owner=self._name,
             store_heartbeat_age_s=time.monotonic() - self.store_heartbeat_at,
-            store_status=self.store_status,
+            store_status=self.monitor.store_status,
         )
-        stats.load.store_age_s = time.monotonic() - self._store_status_at
-        stats.load.missing_engine_counts = self._host_registry.count_missing_engines()
-        stats.load.missing_server_urls = self._host_registry.list_missing_servers()
-        self._departures.update(self._peers.pings, self.scheduler_addresses, time.monotonic())
-        stats.load.departed_nodes = self._departures.list_nodes()
-        nodes = set(self._peers.list_node_versions())
-        stats.load.node_versions = sorted({PROTOCOL_VERSION, *(version for _, version in nodes)})
-        stats.load.outdated_nodes = sorted(node for node in nodes if node[1] < PROTOCOL_VERSION)
         settings = self._config.cells[self._cell]
-        stats.load.missing_node_counts = self._departures.count_missing_nodes(settings)
+        self.monitor.report_health(stats.load, self.scheduler_addresses, settings)
         return stats
 
     def _build_announcement(self) -> Announcement:
@@ -494,7 +473,7 @@ class SchedulerServer:
         for position in ping.positions:
             self._store.report_position(position)
         if ping.host is not None:
-            self._host_registry.record_ping(ping.host, connection, self._wall_clock.get_time())
+            self.monitor.hosts.record_ping(ping.host, connection, self._wall_clock.get_time())
         if ping.map_version < self.slot_maps.current.version:
             connection.send(self.slot_maps.current)
         if ping.role == "remote":

@@ -6,7 +6,7 @@ from plas.protocol.calls import CountTokens, ProgramRequest, Submit
 from plas.protocol.rpc import Connection
 from plas.protocol.wire import ToScheduler
 
-MAX_REQUESTS_PER_CYCLE = 128
+MAX_REQUESTS_PER_COMMIT = 128
 """Without a limit, a backlog passes each role as one batch while the other roles are idle, and the
 throughput stays below the load. See journal/call-rate-limit.md."""
 REQUEST_OVERHEAD_BYTES = 1024
