@@ -11,6 +11,7 @@ from functools import partial
 
 from tests.fault_simulation.cluster import Cluster
 from tests.fault_simulation.fleet.classes import ModelClassScenario
+from tests.fault_simulation.fleet.erasure import ModelErasureScenario, ServerErasureScenario
 from tests.fault_simulation.fleet.models import ModelFleetScenario
 from tests.fault_simulation.fleet.outages import OutageScenario
 from tests.fault_simulation.fleet.recovery import RecoveryScenario
@@ -55,6 +56,8 @@ def main():
         ("--server-fleet", ServerFleetScenario, "like --fleet, with servers behind the adapter"),
         ("--model-fleet", ModelFleetScenario, "like --fleet, with three models and a rollout"),
         ("--classes", ModelClassScenario, "like --model-fleet, with batch programs too"),
+        ("--model-erasure", ModelErasureScenario, "like --model-fleet, with deleted responses"),
+        ("--server-erasure", ServerErasureScenario, "like --server-fleet, with deleted responses"),
         ("--outage-fleet", OutageScenario, "like --fleet, with outages of whole cells"),
         ("--sharing", SharingScenario, "like --fleet, with engines that serve several cells"),
         ("--server-sharing", SharingServerScenario, "like --sharing, with servers"),

@@ -3,6 +3,9 @@
 import sqlite3
 from contextlib import closing
 
+import pytest
+
+from tests.fault_simulation.fleet.erasure import ModelErasureScenario, ServerErasureScenario
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.test_session_programs import (
     build_call,
@@ -48,3 +51,8 @@ def test_program_with_an_erased_response_moves_and_continues(start_fleet):
         assert follow_up["usage"]["input_tokens"] > first["usage"]["total_tokens"]
         repeat = build_call("responses", "private", None, program_id)
         assert send_request(fleet, repeat).status == 410
+
+
+@pytest.mark.parametrize("scenario_type", [ModelErasureScenario, ServerErasureScenario])
+def test_erasure_spares_the_remaining_calls_under_seeded_faults(scenario_type):
+    assert scenario_type(1).run()["erased_response"] > 0

@@ -215,13 +215,16 @@ class FleetScenario:
             restored = self.deployment_type(
                 self.simulation, directory, identity, config, first_port
             )
-            self._run_clients(
-                checks.check_restored_calls(
-                    HttpClient(restored, history.tenant, self.simulation.create_rng(history.name)),
-                    history,
-                    backup,
-                    self.config.retention_s,
-                )
-                for history in histories
-            )
+            self._check_restored_fleet(restored, histories, backup)
             self.simulation.close()
+
+    def _check_restored_fleet(self, deployment, histories, backup):
+        self._run_clients(
+            checks.check_restored_calls(
+                HttpClient(deployment, history.tenant, self.simulation.create_rng(history.name)),
+                history,
+                backup,
+                self.config.retention_s,
+            )
+            for history in histories
+        )
