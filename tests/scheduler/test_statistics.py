@@ -100,3 +100,13 @@ def test_calls_are_recorded_only_while_a_recorder_polls(harness):
     harness.advance(40, harness.host)
     run_call(harness, "after")
     assert poll(2) == ([], 1)
+
+
+def test_polled_statistics_read_no_live_program(harness, monkeypatch):
+    harness.submit("c")
+    harness.advance(1, harness.host)
+    shard = harness.shard
+    monkeypatch.setattr(shard.programs, "live", dict.fromkeys(shard.programs.live))
+    monkeypatch.setattr(shard.pools.first, "members", {None: None})
+    stats = build_stats(shard, GetStats(0, 0), harness.now)
+    assert (stats.live_program_count, stats.running_call_count) == (1, 1)

@@ -9,6 +9,7 @@ def validate_state(shard: Shard) -> None:
     programs, waiter_count = shard.programs, 0
     assert programs.idle.keys() <= programs.live.keys() <= programs.by_key.keys()
     assert programs.idle_bytes == sum(program.history_bytes for program in programs.idle.values())
+    assert programs.live_batch_count == sum(program.is_batch for program in programs.live.values())
     for key, program in programs.by_key.items():
         assert program.is_live == (key in programs.live)
         is_busy = bool(program.open_calls or program.attempts)
@@ -20,6 +21,10 @@ def validate_state(shard: Shard) -> None:
     for pool in shard.pools:
         members = (program.members.get(pool.model) for program in programs.live.values())
         assert pool.members.keys() == set(filter(None, members))
+        batch_members = [member for member, program in pool.members.items() if program.is_batch]
+        assert pool.batch_member_count == len(batch_members)
+        assert pool.open_call_count == sum(member.open_call_count for member in pool.members)
+        assert pool.open_batch_call_count == sum(item.open_call_count for item in batch_members)
         active_members = {member for member in pool.members if member.runnable_count}
         assert active_members == set().union(*pool.tenant_limits.active_programs.values())
     usable_engines = {engine for engine in shard.pools.iterate_engines() if engine.is_enrolled}

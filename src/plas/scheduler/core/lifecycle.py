@@ -80,7 +80,7 @@ class Lifecycle:
         """Add a call to its program and link it to its dependencies, which must be admitted."""
         program, record, pool = call.program, call.record, self._pools[call.member.model]
         program.open_calls[record.call_id] = call
-        call.member.open_call_count += 1
+        pool.count_open_calls(program, call.member, 1)
         record.cancel_reason = record.cancel_reason or pool.cancel_reason
         call.parameter_bytes = record.measure_parameters()
         program.pending_bytes += call.parameter_bytes
@@ -231,7 +231,7 @@ class Lifecycle:
             pool.attempts.expect_late_work(attempt)
             _close_attempt(pool, attempt, attempt.record.ceiling_us, None, now)
         for model, member in program.members.items():
-            member.open_call_count = 0
+            self._pools[model].count_open_calls(program, member, -member.open_call_count)
             self._pools[model].tenant_limits.count_runnable_calls(member, -member.runnable_count)
 
     def _complete_call(
@@ -319,7 +319,7 @@ class Lifecycle:
         )
         call.phase = CallPhase.FINAL
         del program.open_calls[record.call_id]
-        call.member.open_call_count -= 1
+        pool.count_open_calls(program, call.member, -1)
         pool.tenant_limits.count_runnable_calls(call.member, -1)
         program.pending_bytes -= call.parameter_bytes
         self._commits.add_result(program, summary, result)

@@ -116,6 +116,7 @@ class Programs:
     ) -> None:
         self.by_key: dict[str, Program] = {}
         self.live: dict[str, Program] = {}
+        self.live_batch_count = 0
         self.idle: OrderedDict[str, Program] = OrderedDict()
         """The live programs without an open call or attempt, least recently active first."""
         self._idle_batch: OrderedDict[str, Program] = OrderedDict()
@@ -150,6 +151,7 @@ class Programs:
             program.is_live = True
             self.dormant.discard(program.key)
             self.by_key[program.key] = self.live[program.key] = program
+            self.live_batch_count += program.is_batch
             self._pools.add_program(program, now)
 
     def renew(self, program: Program, now: float) -> None:
@@ -290,6 +292,7 @@ class Programs:
                 program.has_root_span = True
             program.is_live = False
             del self.live[program.key]
+            self.live_batch_count -= program.is_batch
             self._remove_idle(program)
             self._pools.remove_program(program, now)
             self._host_prompts.discard_program(program)

@@ -51,6 +51,9 @@ class ModelPool:
         """When a call has last completed after a server's 429 or 503."""
         self.members: dict[PoolMember, Program] = {}
         """The live programs that have called the model."""
+        self.batch_member_count = 0
+        self.open_call_count = self.open_batch_call_count = 0
+        """Of `members`, so that the statistics need not visit them."""
         self.counters = Counters()
         self.statistics = PoolStatistics(self.counters, time_scale, now)
         self.usage = context.usage.add_pool(record.usage_origin, record.model)
@@ -100,10 +103,19 @@ class ModelPool:
 
     def add_member(self, member: PoolMember, program: Program, now: float) -> None:
         self.members[member] = program
+        self.batch_member_count += program.is_batch
         self.policy.add_program(program, member, now)
 
     def remove_member(self, member: PoolMember, now: float) -> None:
-        self.policy.remove_program(self.members.pop(member), member, now)
+        program = self.members.pop(member)
+        self.batch_member_count -= program.is_batch
+        self.policy.remove_program(program, member, now)
+
+    def count_open_calls(self, program: Program, member: PoolMember, change: int) -> None:
+        member.open_call_count += change
+        self.open_call_count += change
+        if program.is_batch:
+            self.open_batch_call_count += change
 
     def tick(self, now: float) -> None:
         self.engines.tick(now)

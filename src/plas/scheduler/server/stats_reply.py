@@ -1,7 +1,12 @@
-"""Builds the reply to `GetStats` from a shard's current state and its statistics."""
+"""Builds the reply to `GetStats` from a shard's current state and its statistics.
+
+Every gateway of a cell polls each shard, so only `include_activity` and `program_query` visit the
+live programs.
+"""
 
 from collections import Counter
 from collections.abc import Sequence
+from itertools import islice
 from operator import attrgetter
 from typing import Literal
 
@@ -41,7 +46,7 @@ MAX_SAMPLED_PROGRAMS = 1000
 STORE_TIMEOUT_S = 2.0
 """Wall seconds without an answer to a heartbeat or a commit that make the store unavailable."""
 
-_get_open_call_count = attrgetter("open_call_count")
+_get_attempt_model = attrgetter("member.model")
 
 
 def build_stats(
@@ -57,10 +62,13 @@ def build_stats(
     statistics, served_pools = shard.statistics, shard.pools.list_served()
     commit_age_s = (now - (statistics.commit_started_at or now)) / statistics.time_scale
     has_store = max(store_heartbeat_age_s, commit_age_s) < STORE_TIMEOUT_S
-    stats = _Scope(shard, None, now).build_stats(request, owner, has_store)
+    running_counts = Counter[str]()
+    for link in shard.hosts.by_incarnation.values():
+        running_counts.update(map(_get_attempt_model, link.attempts.values()))
+    stats = _Scope(shard, None, now).build_stats(request, owner, has_store, running_counts)
     if len(served_pools) > 1:
         scopes = (_Scope(shard, pool, now) for pool in served_pools)
-        stats.pools = [scope.build_stats(request, owner, has_store) for scope in scopes]
+        stats.pools = [s.build_stats(request, owner, has_store, running_counts) for s in scopes]
     stats.load.store = store_status
     if request.program_query is not None:
         stats.programs = rank_programs(shard, request.program_query, now)
@@ -78,20 +86,21 @@ class _Scope:
         self._pools = [pool] if pool else list(shard.pools)
         self._served_pools = [pool] if pool else shard.pools.list_served() or [shard.pools.first]
         self._rejection_log = (pool or shard).statistics.rejection_log
-        # Any order is several times faster than LRU order.
-        self._programs = list(pool.members.values() if pool else dict.values(shard.programs.live))
+        self._programs = pool.members.values() if pool else shard.programs.live.values()
 
-    def build_stats(self, request: GetStats, owner: str, has_store: bool) -> ShardStats:
+    def build_stats(
+        self, request: GetStats, owner: str, has_store: bool, running_counts: Counter[str]
+    ) -> ShardStats:
+        """`running_counts` has the open attempts of each model."""
         shard, served_pools, load = self._shard, self._served_pools, self._measure_load()
         if (cursor := request.rejection_cursor) is not None:
             load.rejections = self._rejection_log.build_report(cursor, shard.epoch, self._unix_s)
-        engines, running_count = [], 0
+        engines = []
         for link in shard.hosts.by_incarnation.values():
             engines += (host_engines := self._list_engines(link))
             names = [engine.spec.name for engine in host_engines if engine.state == "serving"]
             unresponsive_count = sum(engine.state == "unresponsive" for engine in host_engines)
             load.hosts.append(HostStats(link.host, link.incarnation, names, unresponsive_count))
-            running_count += sum(self._covers(a.member.model) for a in link.attempts.values())
         # Every dispatch and every result waits for a commit, so no engine serves without the store.
         serving_engines = [engine for engine in engines if engine.state == "serving" and has_store]
         load.tiers = sum_tiers(engine.spec.tiers for engine in serving_engines)
@@ -99,7 +108,8 @@ class _Scope:
         load.capacity = shard.statistics.time_scale * total_speed
         if not total_speed:
             load.state = "no_engines" if has_store else "store_unavailable"
-        open_count = sum(sum(map(_get_open_call_count, pool.members)) for pool in self._pools)
+        open_count = sum(pool.open_call_count for pool in self._pools)
+        running_count = sum(running_counts[pool.model] for pool in self._pools)
         counters = sum_counters(pool.counters for pool in self._pools)
         counters.commits = shard.statistics.commit_count
         return ShardStats(
@@ -154,7 +164,7 @@ class _Scope:
         reasons = sum((interval.overload_counts for interval in intervals), Counter[str]())
         rates = [pool.statistics.measure_rates(self._now) for pool in self._pools]
         capacity, service_rate, batch_rate = map(sum, zip(*rates, strict=True))
-        batch_programs = list(filter(attrgetter("is_batch"), self._programs))
+        pool, programs = self._pool, self._shard.programs
         rejection_counts = sum((p.statistics.rejection_counts for p in self._pools), Counter[str]())
         return ShardLoad(
             state="overloaded" if reasons else "serving",
@@ -163,12 +173,8 @@ class _Scope:
             service_rate=service_rate,
             batch=BatchLoad(
                 sum(count for _, count in self._list_queues()),
-                len(batch_programs),
-                sum(
-                    self._covers(c.member.model)
-                    for p in batch_programs
-                    for c in p.open_calls.values()
-                ),
+                pool.batch_member_count if pool else programs.live_batch_count,
+                sum(pool.open_batch_call_count for pool in self._pools),
                 batch_rate,
             ),
             history_s=self._shard.statistics.measure_history_s(self._now),
@@ -232,7 +238,7 @@ class _Scope:
                 counts[group][rounded_slowdown] += count
         started_at = min(interval.started_at for interval in intervals)
         stride = 1 + len(self._programs) // MAX_SAMPLED_PROGRAMS
-        for program in self._programs[::stride]:
+        for program in islice(self._programs, 0, None, stride):
             pool, slowdown = self._shard.pools.by_model[program.get_member().model], None
             if program.is_batch or not self._covers(pool.model):
                 continue
