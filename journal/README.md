@@ -24,6 +24,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 ## Shards and models
 
 - [shard-protocol](shard-protocol.md): commits, replies and fencing.
+- [shard-assignment](shard-assignment.md): the hold-down of a slow scheduler, ties between schedulers, and the cost of statistics.
 - [shard-records](shard-records.md): what a shard remembers of abandoned calls, prompt text and usage.
 - [call-index](call-index.md): one way to find an inferred program's call again.
 - [late-changes](late-changes.md): changes that arrive after their resubmission.

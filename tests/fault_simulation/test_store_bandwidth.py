@@ -83,7 +83,6 @@ def test_shard_leaves_a_scheduler_with_little_bandwidth_once(fleet, monkeypatch)
     assert read_owners(fleet) == [(other_name, other_epoch)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the idle link passes the probe")
 def test_no_shard_returns_to_a_link_that_is_slow_only_under_load(fleet, monkeypatch):
     fleet.resize(1, 2)
     fleet.simulation.run_for(10)

@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
-from plas.scheduler.server.leases import CONNECTIVITY_DEBOUNCE_S, LEASE_S, LeaseTable
+from plas.scheduler.server.leases import CONNECTIVITY_DEBOUNCE_S, LEASE_S, HoldDown, LeaseTable
 from plas.store.interface import Membership, SchedulerRow, ShardRow
 
 LEASE_POLL_COUNT = round(LEASE_S / HEARTBEAT_INTERVAL_S)
@@ -179,3 +179,53 @@ def test_scheduler_with_a_slow_link_takes_the_shards_of_a_partitioned_one():
     slow_row.round_trip_us, partitioned_row.round_trip_us = 6_000_000, 1000
     observe_peer_counts(table, [(1, 1), (0, 1)], 2 * DEBOUNCE_POLL_COUNT)
     assert table.plan_owners(2) == {0: 1, 1: 1}
+
+
+def plan_machines(machines, owners):
+    """Return the machine of each shard, with one scheduler for each item of `machines`."""
+    addresses = {key: f"{machine}:{7000 + key}" for key, machine in enumerate(machines, 1)}
+    rows = [SchedulerRow(address, key, address, False) for key, address in addresses.items()]
+    table = LeaseTable()
+    table.observe(Membership(rows, build_membership({}, owners).shards), 0.0)
+    return [machines[owner - 1] for _, owner in sorted(table.plan_owners(len(owners)).items())]
+
+
+def test_orphans_are_spread_over_machines():
+    machines = plan_machines(["a"] * 4 + ["b"] * 4, range(1, 13))
+    assert Counter(machines) == {"a": 6, "b": 6}
+
+
+def test_orphans_do_not_follow_the_order_of_the_machines_names():
+    zone_counts = Counter()
+    for cell in range(20):
+        machines = [f"zone-{zone}-{cell}-{index}" for zone in "ab" for index in range(4)]
+        zone_counts.update(name[:6] for name in plan_machines(machines, range(1, 13))[8:])
+    assert min(zone_counts["zone-a"], zone_counts["zone-b"]) >= 30
+
+
+def measure_hold_down_s(hold_down, round_trips_ms, dropped_shard_count, started_at):
+    """Scheduler 1 has the first round trip until a second later, when it counts a dropped shard."""
+    rows = build_membership(dict.fromkeys(range(1, len(round_trips_ms) + 1), 0), []).schedulers
+    for row, round_trip_ms in zip(rows, round_trips_ms, strict=True):
+        row.round_trip_us = 1000 * round_trip_ms
+    assert not hold_down.update_round_trip_s(rows, dropped_shard_count - 1, started_at)
+    rows[0].round_trip_us, duration_s = 1000, 0
+    while held_s := hold_down.update_round_trip_s(
+        rows, dropped_shard_count, started_at + 1 + duration_s
+    ):
+        assert held_s == round_trips_ms[0] / 1000
+        duration_s += 1
+    return duration_s
+
+
+def test_hold_down_doubles_with_each_repeat_and_is_reset_after_a_quiet_period():
+    hold_down, now, durations_s = HoldDown(1), 0, []
+    for count, pause_s in enumerate([10] * 6 + [1000], 1):
+        durations_s.append(measure_hold_down_s(hold_down, (500, 1), count, now + pause_s))
+        now += pause_s + durations_s[-1]
+    assert durations_s == [60, 120, 240, 480, 960, 960, 60]
+
+
+@pytest.mark.parametrize("round_trips_ms", [(1, 1), (500, 500), (500, 500, 1)])
+def test_only_a_slow_minority_is_held_down(round_trips_ms):
+    assert measure_hold_down_s(HoldDown(1), round_trips_ms, 1, 0) == 0

@@ -217,9 +217,6 @@ class SchedulerServer:
     def count_responsive_peers(self, role: PeerRole) -> int:
         return self._peers.count_responsive_peers(role)
 
-    def get_successor_deadline(self) -> float:
-        return self._pipeline.successor_deadline
-
     def close_connections(self) -> None:
         for connection in list(self._peers.ids):
             connection.close()

@@ -1,5 +1,10 @@
 """Decides which scheduler should own each shard. Safety rests on epochs, not on these decisions."""
 
+import math
+from collections import Counter
+
+from xxhash import xxh3_64_intdigest
+
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.scheduler.server.round_trips import find_slow_nodes
 from plas.store.interface import Membership, SchedulerRow
@@ -13,6 +18,7 @@ MAX_REPLAY_GRACE_S = 60.0
 """A pause of the process during a replay looks like a long replay."""
 CONNECTIVITY_DEBOUNCE_S = 2.0
 """Exceeds the skew with which schedulers see the same gateway or engine host fail or return."""
+MIN_HOLD_DOWN_S, MAX_HOLD_DOWN_S = 60.0, 960.0
 
 
 def find_slow(rows: list[SchedulerRow]) -> set[int]:
@@ -34,6 +40,65 @@ def find_partitioned(rows: list[SchedulerRow]) -> set[int]:
     }
     best_count = max(pair_counts.values(), default=0)
     return {key for key, count in pair_counts.items() if best_count and 2 * count <= best_count}
+
+
+class HoldDown:
+    """Keeps a scheduler slow after it has lost a shard to its slow link, as in route flap damping.
+
+    The shard's own traffic can have congested that link, which then looks fast again. The hold-down
+    doubles each time that this repeats. See journal/shard-assignment.md.
+    """
+
+    def __init__(self, incarnation: int) -> None:
+        self._incarnation = incarnation
+        self._dropped_shard_count = 0
+        self._round_trip_s = self._duration_s = 0.0
+        self._slow_at = self._ends_at = -math.inf
+
+    def update_round_trip_s(
+        self, rows: list[SchedulerRow], dropped_shard_count: int, now: float
+    ) -> float:
+        """Return the lowest round trip to report. `rows` are those of the live schedulers."""
+        if now >= self._ends_at:
+            slow = find_slow(rows)
+            # If a majority were held down, a few schedulers would have to serve all shards.
+            if self._incarnation in slow and 2 * len(slow) <= len(rows):
+                [row] = (row for row in rows if row.incarnation == self._incarnation)
+                self._slow_at, self._round_trip_s = now, row.round_trip_us / 1e6
+            was_slow = now - self._slow_at < CONNECTIVITY_DEBOUNCE_S + LEASE_S
+            if was_slow and dropped_shard_count > self._dropped_shard_count:
+                is_repeat = now - self._ends_at < MAX_HOLD_DOWN_S
+                doubled_s = min(2 * self._duration_s, MAX_HOLD_DOWN_S)
+                self._duration_s = doubled_s if is_repeat else MIN_HOLD_DOWN_S
+                self._ends_at = now + self._duration_s
+        self._dropped_shard_count = dropped_shard_count
+        return self._round_trip_s if now < self._ends_at else 0.0
+
+
+def _spread_shards(
+    rows: list[SchedulerRow], shards_by_owner: dict[int, list[int]], orphans: list[int]
+) -> None:
+    """Add `orphans` to `shards_by_owner`, and then move shards until the counts are even.
+
+    Among equal schedulers, the machine with the fewest shards is first. Equal machines are in a
+    pseudorandom order, because the order of their names is often that of their zones.
+    """
+    machines = {row.incarnation: row.address.rpartition(":")[0] for row in rows}
+    ranks = {machines[r.incarnation]: xxh3_64_intdigest(r.name.encode()) for r in rows}
+
+    def find_least_loaded() -> list[int]:
+        counts = Counter(machines[key] for key, shards in shards_by_owner.items() for _ in shards)
+        loads = {
+            key: (len(shards), counts[machines[key]], ranks[machines[key]])
+            for key, shards in shards_by_owner.items()
+        }
+        return shards_by_owner[min(loads, key=loads.__getitem__)]
+
+    for shard in orphans:
+        find_least_loaded().append(shard)
+    groups = shards_by_owner.values()
+    while len(max(groups, key=len)) - len(min(groups, key=len)) > 1:
+        find_least_loaded().append(max(groups, key=len).pop())
 
 
 class LeaseTable:
@@ -154,11 +219,7 @@ class LeaseTable:
         orphans: list[int] = []
         for row in sorted(self.membership.shards, key=lambda row: row.shard)[:shard_count]:
             shards_by_owner.get(row.owner_incarnation, orphans).append(row.shard)
-        groups = shards_by_owner.values()
-        for shard in orphans:
-            min(groups, key=len).append(shard)
-        while len(max(groups, key=len)) - len(min(groups, key=len)) > 1:
-            min(groups, key=len).append(max(groups, key=len).pop())
+        _spread_shards(candidates, shards_by_owner, orphans)
         return {shard: owner for owner, shards in shards_by_owner.items() for shard in shards}
 
     def _list_candidates(self) -> list[SchedulerRow]:

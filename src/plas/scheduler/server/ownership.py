@@ -12,7 +12,7 @@ from plas.protocol.rpc import split_address
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.scheduler.server.clock import WaitTimer
 from plas.scheduler.server.driver import SchedulerServer
-from plas.scheduler.server.leases import LeaseTable
+from plas.scheduler.server.leases import HoldDown, LeaseTable
 from plas.scheduler.server.link_probe import LinkProbe
 from plas.scheduler.server.startup import StartupCheck
 from plas.store.interface import Membership, SchedulerRow, ShardRow, Store, StoreUnavailableError
@@ -45,7 +45,7 @@ class Ownership:
         self._seed_count = seed_count
         self._leases = LeaseTable()
         self._round_trips_s: deque[float] = deque(maxlen=ROUND_TRIP_SAMPLE_COUNT)
-        self._min_round_trip_s = 0.0
+        self._hold_down = HoldDown(self.incarnation)
         self._link_probe = LinkProbe(store)
         self._acquisitions: dict[int, asyncio.Task[None]] = {}
 
@@ -109,16 +109,11 @@ class Ownership:
         return self._leases.plan_owners(self._server.slot_maps.get_shard_count())
 
     def _update_round_trip_s(self) -> float:
-        """Return the round trip to report, which does not fall just after a fenced commit.
-
-        That commit's upload can have caused the slow round trips. The new owner repeats it, and
-        would lose the shard in turn.
-        """
         heartbeat_s = statistics.median_low(self._round_trips_s or [0])
-        round_trip_s = max(heartbeat_s, self._link_probe.get_round_trip_s())
-        if time.monotonic() >= self._server.get_successor_deadline():
-            self._min_round_trip_s = round_trip_s
-        return max(round_trip_s, self._min_round_trip_s)
+        held_s = self._hold_down.update_round_trip_s(
+            self._leases.list_live(), self._server.dropped_shard_count, time.monotonic()
+        )
+        return max(heartbeat_s, self._link_probe.get_round_trip_s(), held_s)
 
     def _describe_self(self) -> SchedulerRow:
         return SchedulerRow(

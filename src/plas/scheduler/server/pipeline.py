@@ -9,7 +9,7 @@ from contextlib import suppress
 
 from plas.scheduler.core.lookups import PendingLookup
 from plas.scheduler.shard import Shard
-from plas.store.interface import Batch, CommitStatus, Lookup, Outcome, Store, StoreUnavailableError
+from plas.store.interface import Batch, Lookup, Outcome, Store, StoreUnavailableError
 
 # A commit spends most of its time waiting for the network, the disk and the standbys, in which the
 # store can already execute the next ones.
@@ -59,8 +59,6 @@ class CommitPipeline:
     def __init__(self, store: Store, on_task_end: Callable[[], None]) -> None:
         self.backlog_bytes = 0
         """The size of the accepted requests whose commit has not ended. The server adds to it."""
-        self.successor_deadline = 0.0
-        """By this time, a new owner with an equal link has repeated the fenced commits' uploads."""
         self.commit_duration_s = 0.0
         """A moving average."""
         self._in_flight_bytes = 0
@@ -144,8 +142,6 @@ class CommitPipeline:
         outcomes = await self._store.commit(batches)
         duration_s = time.monotonic() - started_at
         self.commit_duration_s += DURATION_SMOOTHING * (duration_s - self.commit_duration_s)
-        if any(outcome.status is CommitStatus.FENCED for outcome in outcomes):
-            self.successor_deadline = max(self.successor_deadline, time.monotonic() + duration_s)
         return outcomes
 
     async def _commit_until_known(self, batches: list[Batch]) -> list[Outcome]:
