@@ -34,7 +34,7 @@ def build_parser() -> argparse.ArgumentParser:
 
     add = steps.add_parser("configure", help="write the fleet's files (all machines)").add_argument
     add("--host", required=True, help="this machine, as the lists name it")
-    for role in ("stores", "controls", "servers", "clients"):
+    for role in ("stores", "schedulers", "gateways", "servers", "clients"):
         add(f"--{role}", nargs="+", required=True, metavar="HOST")
     add("--server-count", type=int, default=4000)
     add("--cell-count", type=int, default=3)
@@ -43,7 +43,6 @@ def build_parser() -> argparse.ArgumentParser:
     add("--gateway-count", type=int, default=36)
     add("--engine-host-count", type=int, default=54)
     add("--engines-per-shard", type=int, default=37, help="of each engine host")
-    add("--gateway-buffered-bytes", type=int, default=4 << 30)
     add("--workers-per-client", type=int, default=4)
     add("--server-speed", type=float, default=1.0, help="a load is relative to it")
 

@@ -24,6 +24,7 @@ from plas.protocol.segments import BYTES_PER_TOKEN, count_tokens
 from scripts.scale_out.fleet import derive_key
 from scripts.target_fleet.layout import ZONE_COUNT
 from scripts.target_fleet.servers import TOOL_NAME, Directive
+from scripts.target_fleet.stalls import MIN_TRACED_STALL_S, RequestTrace, StallTrace
 from scripts.target_fleet.workload import Run
 
 MAX_TOKENS = 32_000
@@ -108,15 +109,24 @@ class _Context(NamedTuple):
 class _Progress(msgspec.Struct):
     """Of one call, over all its requests."""
 
+    run_started_at: float
     started_at: float
     last_text_at: float
     first_text_at: float = math.inf
     stall_s: float = 0.0
+    requests: list[RequestTrace] = []
+    stalls: list[StallTrace] = []
+
+    def get_run_time_s(self) -> float:
+        return time.monotonic() - self.run_started_at
 
     def record_text(self) -> None:
         now = time.monotonic()
-        if now - self.last_text_at > self.stall_s:
-            self.stall_s = now - self.last_text_at
+        if (stall_s := now - self.last_text_at) > self.stall_s:
+            self.stall_s = stall_s
+        if stall_s > MIN_TRACED_STALL_S:
+            ended_s = now - self.run_started_at
+            self.stalls.append(StallTrace(ended_s - stall_s, ended_s, self.requests))
         self.last_text_at = now
         if now < self.first_text_at:
             self.first_text_at = now
@@ -190,6 +200,7 @@ class AgentPool:
         self.records = array("f")
         self.unfinished_calls: list[tuple[float, float]] = []
         """The start and the longest stall of each call that was open at the run's end."""
+        self.stalls: list[StallTrace] = []
         self.program_indexes: dict[str, int] = {}
         self.error_counts = Counter[str]()
         self._restored_sessions: set[str] = set()
@@ -233,8 +244,8 @@ class Agent:
         )
         parts = [head + prompt.messages[0], *prompt.messages[1:]]
         parts[-1] += tail
-        progress = _Progress(time.monotonic(), time.monotonic())
-        pool, started_s = self._pool, time.time() - self._pool.run.start_at
+        pool, started_s, now = self._pool, time.time() - self._pool.run.start_at, time.monotonic()
+        progress = _Progress(now - started_s, now, now)
         try:
             retry_count = 0
             while not (events := await self._send_request(call, parts, retry_count, progress)):
@@ -243,6 +254,7 @@ class Agent:
         except asyncio.CancelledError:
             progress.record_text()
             pool.unfinished_calls.append((started_s, progress.stall_s))
+            pool.stalls += progress.stalls
             raise
         progress.record_text()
         text, tool_call_id = _join_deltas(events)
@@ -255,6 +267,13 @@ class Agent:
             raise WrongAnswerError(f"call {call.call_id!r} has {actual}, expected {expected}")
         self._keep_context(call, prompt, text, tool_call_id)
         details = usage.prompt_tokens_details
+        arrival_s = details["arrival_unix_us"] / 1e6 - pool.run.start_at
+        for stall in progress.stalls:
+            bound_s = arrival_s - max(0.0, timing.engine_s - details["last_token_us"] / 1e6)
+            token_s = arrival_s + details["first_token_us"] / 1e6
+            stall.attempt_times_s = (bound_s - timing.shard_queue_s, bound_s, arrival_s, token_s)
+            stall.engine, stall.max_wait_s = timing.engine, timing.max_wait_s
+        pool.stalls += progress.stalls
         pool.records.extend(
             CallRecord(
                 started_s,
@@ -265,7 +284,7 @@ class Agent:
                 call.parent is None,
                 timing.shard_queue_s,
                 timing.engine_s,
-                details["arrival_unix_us"] / 1e6 - pool.run.start_at - started_s,
+                arrival_s - started_s,
                 details["first_token_us"] / 1e6,
                 details["last_token_us"] / 1e6,
                 sum(map(len, parts)),
@@ -331,21 +350,28 @@ class Agent:
             "X-Stainless-Retry-Count": str(retry_count),
         }
         chunks, key = [], None
+        progress.requests.append(trace := RequestTrace(progress.get_run_time_s()))
+
+        def record_error(error: str) -> None:
+            pool.error_counts[error] += 1
+            trace.ended_s, trace.outcome = progress.get_run_time_s(), error
+
         try:
             async with pool.http.post(pool.url, data=b",".join(parts), headers=headers) as response:
                 if response.status != 200:
-                    pool.error_counts[f"HTTP {response.status}"] += 1
+                    record_error(f"HTTP {response.status}")
                     if response.status >= 500:
                         return None
                     retry_after_s = float(response.headers.get("Retry-After", 1))
                     raise build_api_error(response.status, await response.read(), retry_after_s)
                 key = self._record_submission(call, response, sent_at)
+                trace.call_id = key[-1]
                 async for chunk in response.content.iter_any():
                     chunks.append(chunk)
                     if b'{"content":' in chunk:
                         progress.record_text()
         except (aiohttp.ClientError, OSError) as error:
-            pool.error_counts[type(error).__name__] += 1
+            record_error(type(error).__name__)
         except asyncio.CancelledError:
             if key is not None:
                 pool.history.write(Abandoned(time.time(), *key))
@@ -355,10 +381,12 @@ class Agent:
         lines = b"".join(chunks).split(b"\n\n")[:-1]
         events = [_decode_event(line[6:]) for line in lines if line.startswith(b"data: {")]
         if error_event := events and events[-1].error:
-            pool.error_counts[str(error_event.get("code"))] += 1
+            record_error(str(error_event.get("code")))
         is_complete = not error_event and lines[-1:] == [b"data: [DONE]"]
         digest = compute_digest(_join_deltas(events)[0])
         pool.history.write(Streamed(time.time(), *key, digest, is_complete))
+        if is_complete:
+            trace.ended_s, trace.outcome = progress.get_run_time_s(), "completed"
         return events if is_complete else None
 
     def _record_submission(

@@ -1,4 +1,4 @@
-"""Assigns the machines of four host lists to zones, cells and processes."""
+"""Assigns the machines of five host lists to zones, cells and processes."""
 
 import itertools
 from collections import Counter
@@ -11,7 +11,6 @@ from plas.runtime.config import (
     AuthSettings,
     CellSettings,
     ClusterConfig,
-    GatewaySettings,
     ModelSettings,
     StoreMemberSettings,
 )
@@ -57,8 +56,8 @@ class Layout(msgspec.Struct):
     host: str
     """This machine."""
     stores: list[str]
-    controls: list[str]
-    """They run the schedulers and the gateways."""
+    schedulers: list[str]
+    gateways: list[str]
     servers: list[str]
     """They run the servers and their engine hosts."""
     clients: list[str]
@@ -73,10 +72,10 @@ class Layout(msgspec.Struct):
     """Of each engine host."""
     workers_per_client: int
     server_speed: float
-    gateway_buffered_bytes: int
 
     def list_hosts(self) -> list[str]:
-        return [*dict.fromkeys(self.stores + self.controls + self.servers + self.clients)]
+        lists = self.stores, self.schedulers, self.gateways, self.servers, self.clients
+        return [*dict.fromkeys(itertools.chain(*lists))]
 
     def count_workers(self) -> int:
         return len(self.clients) * self.workers_per_client
@@ -86,10 +85,10 @@ class Layout(msgspec.Struct):
 
     def list_schedulers(self) -> list[Endpoint]:
         count = self.cell_count * self.schedulers_per_cell
-        return self._place_processes(self.controls, count, FIRST_SCHEDULER_PORT)
+        return self._place_processes(self.schedulers, count, FIRST_SCHEDULER_PORT)
 
     def list_gateways(self) -> list[Endpoint]:
-        return self._place_processes(self.controls, self.gateway_count, FIRST_GATEWAY_PORT)
+        return self._place_processes(self.gateways, self.gateway_count, FIRST_GATEWAY_PORT)
 
     def list_gateway_urls(self) -> list[str]:
         return [f"http://{gateway.get_address()}" for gateway in self.list_gateways()]
@@ -139,7 +138,6 @@ class Layout(msgspec.Struct):
             shard_count=self.shards_per_cell,
             secret=derive_key("cluster"),
             fleet_id="target-fleet",
-            gateway=GatewaySettings(buffered_bytes=self.gateway_buffered_bytes),
             models=dict.fromkeys(MODEL_SHARES, ModelSettings()),
             auth=AuthSettings(
                 {derive_key(name): name for name in tenants}, [derive_key("operator")]

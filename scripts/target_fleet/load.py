@@ -28,6 +28,7 @@ from scripts.scale_out.load import MIN_OBSERVABLE_SLOWDOWN
 from scripts.target_fleet.agent import AgentPool
 from scripts.target_fleet.layout import PROXY_PORTS, ZONE_COUNT, Layout
 from scripts.target_fleet.servers import PRESET
+from scripts.target_fleet.stalls import StallTrace
 from scripts.target_fleet.workload import (
     RESUMED_SUFFIX,
     Run,
@@ -46,6 +47,7 @@ class WorkerResult(msgspec.Struct):
     calls: bytes
     """Each `CallRecord`, as 32-bit floats."""
     unfinished_calls: list[tuple[float, float]]
+    stalls: list[StallTrace]
     short_programs: dict[int, ShortProgram]
     """By `CallRecord.program_index`."""
     error_counts: dict[str, int]
@@ -103,6 +105,7 @@ async def replay_share(layout: Layout, run: Run, index: int, directory: Path) ->
     return WorkerResult(
         pool.records.tobytes(),
         pool.unfinished_calls,
+        pool.stalls,
         {
             pool.program_indexes[key]: item
             for key, item in select_short_programs(outcomes, run, 0.0).items()

@@ -16,11 +16,11 @@ from scripts.target_fleet.check import fetch_file
 from scripts.target_fleet.layout import MODEL_SHARES, Layout
 from scripts.target_fleet.load import ShortProgram, WorkerResult
 from scripts.target_fleet.machine import SAMPLES_FILE
+from scripts.target_fleet.stalls import STALL_LIMIT_S, summarize_stalls
 from scripts.target_fleet.workload import Run
 
 PLAS_ROLES = ("gateway", "scheduler", "engine", "store")
 TIMELINE_INTERVAL_S = 30
-STALL_LIMIT_S = 35
 TRAIT_FIELDS = ("is_first", "prompt_tokens", "cached_tokens", "output_tokens")
 
 Sample = dict[str, Any]
@@ -263,7 +263,5 @@ def summarize_run(layout: Layout, run: Run, start_s: float, end_s: float) -> Sam
         unqueued_s = call.stall_s - call.shard_queue_s - call.server_first_token_s
         summary["unqueued_stall_s"] = list_quantiles(unqueued_s[ended_s > loss_s], (0.99, 0.999, 1))
         summary["unqueued_stalls_over_limit"] = int(np.sum(unqueued_s > STALL_LIMIT_S))
-        summary["longest_stall_by_worker_s"] = list_quantiles(
-            [CallRecord(*item.T).stall_s.max() for item in calls_by_worker]
-        )
+        summary |= summarize_stalls([stall for r in results for stall in r.stalls], loss_s)
     return summary

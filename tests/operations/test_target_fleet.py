@@ -19,10 +19,11 @@ from scripts.target_fleet.agent import encode_turns
 from scripts.target_fleet.layout import MODEL_SHARES, ZONE_COUNT, Layout
 from scripts.target_fleet.machine import build_proxy_config
 from scripts.target_fleet.servers import DirectedStore, Directive
+from scripts.target_fleet.stalls import RequestTrace, StallTrace, divide_stall
 from scripts.target_fleet.workload import RESUMED_SUFFIX, Run, list_live_programs, sample_programs
 
 HOSTS = [f"host{index}" for index in range(6)]
-LAYOUT = Layout("host0", HOSTS[:3], HOSTS, HOSTS, HOSTS, 4000, 3, 12, 9, 36, 54, 37, 9, 1.0, 1)
+LAYOUT = Layout("host0", HOSTS[:3], *[HOSTS] * 4, 4000, 3, 12, 9, 36, 54, 37, 9, 1.0)
 
 
 @pytest.fixture
@@ -103,3 +104,17 @@ def test_store_loads_only_what_the_directive_states():
     [(end_tokens, memory_s)], [(_, flash_s)] = (store.list_loads(p, 0) for p in store.directives)
     assert (end_tokens, flash_s / memory_s) == (90_000, pytest.approx(87 / 25, rel=0.05))
     assert store.list_loads(b"recent", 90_000) == store.list_loads(b"unknown", 0) == []
+
+
+@pytest.mark.parametrize(
+    ("sent_s", "attempt_times_s", "expected_parts_s"),
+    [
+        (130, (137, 140, 142, 149), [10, 32, 6, 3, 2, 7]),  # It was resent after the outage.
+        (80, (80, 120, 120, 125), [10, 25, 0, 20, 0, 5]),  # It ran while its gateway was lost.
+        (80, (140, 140, 140, 149), [10, 41, 0, 0, 0, 9]),  # Its first attempt was on a lost host.
+        (70, (70, 70, 70, 75), [10, 50, 0, 0, 0, 0]),  # It had output before the stall.
+    ],
+)
+def test_stall_is_divided_among_its_causes(sent_s, attempt_times_s, expected_parts_s):
+    stall = StallTrace(90, 150, [RequestTrace(sent_s)], attempt_times_s, max_wait_s=18)
+    assert list(divide_stall(stall, loss_s=100).values()) == expected_parts_s
