@@ -1,6 +1,7 @@
 """The gateway's side of a call whose prompt is not stored."""
 
 import json
+import tracemalloc
 from contextlib import ExitStack
 
 import pytest
@@ -141,3 +142,37 @@ def test_whole_prompt_waits_in_the_request_queue(fleet, is_admitted):
     fleet.loop.start(run_job())
     message = fleet.owner.receive(calls.SupplyPrompt if is_admitted else calls.Submit)
     assert json.loads(message.content) == MESSAGES
+
+
+def start_stream(fleet, **options):
+    """Return the response and the submission of a stream that has delivered output."""
+    response = fleet.send("POST", CHAT_PATH, BODY | options | {"stream": True})
+    admit_call(fleet.owner, submit := fleet.owner.receive(calls.Submit), submit.is_volatile)
+    fleet.owner.send(calls.TextDelta(submit.request_id, 0, "first"))
+    while "first" not in response.read_event():
+        pass
+    return response, submit
+
+
+def test_sampled_streams_free_their_bodies_at_their_first_output(fleet):
+    start_stream(fleet)  # It fills the caches.
+    tracemalloc.start()
+    try:
+        streams = [start_stream(fleet) for _ in range(20)]
+        assert all(submit.is_volatile for _, submit in streams)
+        traces = tracemalloc.take_snapshot().traces
+    finally:
+        tracemalloc.stop()
+    assert fleet.gateway.owners.retained_bytes == 0
+    assert sum(BODY_BYTES <= trace.size < BODY_BYTES + 100 for trace in traces) < 5
+    response, submit = streams[0]
+    fleet.owner.send(calls.PromptNeeded(submit.request_id))
+    assert "stream_diverged" in response.read_event()
+
+
+def test_deterministic_stream_supplies_its_prompt_after_its_output(fleet):
+    _, submit = start_stream(fleet, temperature=0)
+    fleet.owner.send(calls.PromptNeeded(submit.request_id))
+    supply = fleet.owner.receive(calls.SupplyPrompt)
+    assert json.loads(decompress_content(supply.content)) == MESSAGES
+    assert fleet.gateway.owners.retained_bytes > BODY_BYTES

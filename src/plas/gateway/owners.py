@@ -413,6 +413,9 @@ class Owners:
             elif type(reply) is calls.TextDelta:
                 if type(operation.request) is calls.GetCall:
                     operation.request.has_output = True
+                if operation.retained_bytes and operation.release_prompt():
+                    self.retained_bytes -= operation.retained_bytes
+                    operation.retained_bytes = 0
                 operation.handle_progress(reply)
             elif type(reply) is calls.Admitted:
                 self._confirm_call(operation, reply)

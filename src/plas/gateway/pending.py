@@ -85,6 +85,10 @@ class Operation(ABC):
         """Return a `SupplyPrompt.content`, or None if the request does not have the prompt."""
         return None
 
+    def release_prompt(self) -> bool:
+        """The call has output. Free the body and return true if no retry could use it."""
+        return False
+
     def handle_progress(self, reply: calls.Admitted | calls.TextDelta) -> None:  # noqa: B027
         """Receive a reply that is not the last."""
 

@@ -21,6 +21,12 @@ UNKNOWN_CONTEXT_TOKENS = 1 << 31
 """In comparisons, this stands for an `EngineSpec.context_tokens` of None."""
 
 
+class _SamplingOptions(msgspec.Struct):
+    temperature: float | None = None
+    top_k: float | None = None
+    seed: int | None = None
+
+
 class Sampling(msgspec.Struct, array_like=True, gc=False):
     """How the output is generated. Only `max_tokens` may influence scheduling."""
 
@@ -59,6 +65,14 @@ class Sampling(msgspec.Struct, array_like=True, gc=False):
     def get_context_limit(self, current_tokens: int) -> int:
         """Return the call's limit, which a reload to `current_tokens` does not change."""
         return self.context_tokens or current_tokens
+
+    def is_deterministic(self) -> bool:
+        """Return whether the client has asked for an output that another request can repeat."""
+        try:
+            options = msgspec.json.decode(self.options, type=_SamplingOptions)
+        except (msgspec.DecodeError, RecursionError):
+            return False
+        return options.temperature == 0 or options.top_k == 1 or options.seed is not None
 
 
 class EngineSpec(msgspec.Struct, array_like=True, gc=False):

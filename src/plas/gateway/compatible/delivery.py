@@ -13,7 +13,7 @@ from typing import Any
 
 import msgspec
 
-from plas.gateway.compatible.rendering import DeltaTemplate, Renderer
+from plas.gateway.compatible.rendering import DeltaTemplate, Renderer, build_divergence_error
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_unavailable_error
 from plas.gateway.http.exchange import FETCH_TIMEOUT_S, Exchange, HttpError
@@ -21,7 +21,12 @@ from plas.gateway.pending import Operation
 from plas.gateway.tracing import record_call
 from plas.protocol import calls
 from plas.protocol.calls import Admitted, Call
-from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, LOGPROBS_CHANNEL, UNLISTED_VARIANT_CAUSE
+from plas.protocol.engines import (
+    CONTEXT_OVERFLOW_PREFIX,
+    LOGPROBS_CHANNEL,
+    UNLISTED_VARIANT_CAUSE,
+    Sampling,
+)
 from plas.protocol.routing import get_public_id
 from plas.protocol.segments import find_context_overflow
 
@@ -53,6 +58,7 @@ class Completion(Operation):
         "_has_sent_events",
         "_id_headers",
         "_renderer",
+        "_sampling",
         "_silence_slot",
         "_template",
     )
@@ -64,10 +70,12 @@ class Completion(Operation):
         renderer: Renderer,
         encode_prompt: Callable[[], bytes] | None = None,
         has_generated_id: bool = False,
+        sampling: Sampling | None = None,
     ) -> None:
         """`encode_prompt` holds the request's body, and is kept only if the call is volatile."""
         self._encode_prompt = encode_prompt
         self._has_generated_id = has_generated_id
+        self._sampling = sampling
         self._gateway = gateway
         self._exchange = exchange
         self._renderer = renderer
@@ -117,6 +125,12 @@ class Completion(Operation):
 
     def encode_whole_prompt(self) -> bytes | None:
         return self._encode_prompt() if self._encode_prompt else None
+
+    def release_prompt(self) -> bool:
+        if self._sampling is None or self._sampling.is_deterministic():
+            return False
+        self._encode_prompt = _reject_retry
+        return True
 
     def has_started_response(self) -> bool:
         return self._exchange.status != 0
@@ -304,6 +318,11 @@ class ParentRead(StreamedCompletion):
 
     def _identify_call(self, program_id: str, call_id: str) -> None:
         """The IDs of the request are those of the parent."""
+
+
+def _reject_retry() -> bytes:
+    """A server has failed after sampled output, and no cache has the prompt for another attempt."""
+    raise build_divergence_error()
 
 
 def _describe_overflow(cause: str) -> str:

@@ -183,7 +183,7 @@ class CompletionSender(CallSender):
         operation_type = StreamedCompletion if self.identity.is_streaming else Completion
         encode_prompt = partial(_encode_whole_prompt, gateway.prompts, self.decode, self.body)
         operation = operation_type(
-            gateway, exchange, renderer, encode_prompt, self.has_generated_id
+            gateway, exchange, renderer, encode_prompt, self.has_generated_id, sampling
         )
         self._start(operation, request, on_error)
 

@@ -35,7 +35,7 @@ from plas.scheduler.pools.sharing import EngineSharing
 from plas.scheduler.state.entities import Attempt, EngineHandle
 from plas.scheduler.state.hosts import HostLink, HostLinks, awaits_host
 from plas.scheduler.state.retries import LOSS_OUTCOMES
-from plas.scheduler.state.streams import is_deterministic, list_started_streams
+from plas.scheduler.state.streams import list_started_streams
 from plas.scheduler.state.usage import UsageTotals, compute_charge_us
 
 
@@ -123,7 +123,7 @@ class ReportHandler:
     def _fail_sampled_streams(self, attempt: Attempt, now: float) -> None:
         """End the streams that a retry cannot continue, and the call if nobody else can read it."""
         call, streams = attempt.call, list_started_streams(attempt)
-        if call is None or not streams or is_deterministic(call.record.sampling):
+        if call is None or not streams or call.record.sampling.is_deterministic():
             return
         self._waiters.fail_streams(streams, now)
         if call.record.retry_key and not (call.waiters or call.dependents):

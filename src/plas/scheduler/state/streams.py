@@ -3,16 +3,7 @@
 Another request starts from the beginning, and repeats that output only if it is deterministic.
 """
 
-import msgspec
-
-from plas.protocol.engines import Sampling
 from plas.scheduler.state.entities import Attempt, Waiter
-
-
-class _SamplingOptions(msgspec.Struct):
-    temperature: float | None = None
-    top_k: float | None = None
-    seed: int | None = None
 
 
 def list_started_streams(attempt: Attempt) -> list[Waiter]:
@@ -31,12 +22,3 @@ def may_have_started_stream(attempt: Attempt) -> bool:
     call = attempt.call
     is_unwatched = call is not None and not (call.waiters or call.dependents)
     return (is_unwatched and attempt.record.is_server_stream) or bool(list_started_streams(attempt))
-
-
-def is_deterministic(sampling: Sampling) -> bool:
-    """Return whether the client has asked for an output that another request can repeat."""
-    try:
-        options = msgspec.json.decode(sampling.options, type=_SamplingOptions)
-    except (msgspec.DecodeError, RecursionError):
-        return False
-    return options.temperature == 0 or options.top_k == 1 or options.seed is not None
