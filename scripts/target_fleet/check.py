@@ -72,9 +72,9 @@ async def reread_tenants(urls: list[str], history_path: Path, output: HistoryWri
 def reread_worker(layout: Layout, run: Run, index: int, directory: Path) -> None:
     """This waits for the calls that are still open, so the ledgers are complete after it."""
     urls = layout.list_gateway_urls()
-    del urls[::ZONE_COUNT]
     with HistoryWriter(directory / f"reread-{run.name}-{index}.jsonl") as history:
         if run.loss_s is not None:
+            del urls[::ZONE_COUNT]
             lost_at = run.start_at + run.loss_s
             prefixes = tuple(f"{host}/" for host in layout.servers[::ZONE_COUNT])
             history.write(Outage("zone lost", "0", lost_at, lost_at + OUTAGE_S, prefixes))

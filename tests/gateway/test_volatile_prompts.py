@@ -176,3 +176,17 @@ def test_deterministic_stream_supplies_its_prompt_after_its_output(fleet):
     supply = fleet.owner.receive(calls.SupplyPrompt)
     assert json.loads(decompress_content(supply.content)) == MESSAGES
     assert fleet.gateway.owners.retained_bytes > BODY_BYTES
+
+
+def test_bodies_of_waiting_calls_are_compressed_before_calls_become_durable(fleet, monkeypatch):
+    monkeypatch.setattr("plas.gateway.owners.COMPRESSION_DELAY_S", 0.05)
+    owners = fleet.gateway.owners
+    owners.retained_bytes = other_bytes = 3 * BODY_BYTES
+    fleet.send("POST", CHAT_PATH, BODY)
+    admit_call(fleet.owner, submit := fleet.owner.receive(calls.Submit))
+    wait_until(lambda: owners.retained_bytes < other_bytes + BODY_BYTES / 10)
+    fleet.owner.send(calls.PromptNeeded(submit.request_id))
+    supply = fleet.owner.receive(calls.SupplyPrompt)
+    assert json.loads(decompress_content(supply.content)) == MESSAGES
+    fleet.owner.send_call(submit, text="done")
+    wait_until(lambda: owners.retained_bytes == other_bytes)

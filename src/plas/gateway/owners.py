@@ -38,6 +38,9 @@ from plas.runtime.config import ClusterConfig
 REDIRECT_DELAY_S = 0.02
 """The pause before a resend while this gateway and a shard have different slot maps."""
 CLOCK_RESOLUTION_S = 0.002
+COMPRESSION_DELAY_S, COMPRESSION_SHARE = 10.0, 0.25
+"""A body is compressed after this time, while bodies fill this share of `buffered_bytes`. At a
+peak, the tenth of the calls that wait so long has most of the bytes."""
 
 
 class Owners:
@@ -131,7 +134,8 @@ class Owners:
         queue.operations[operation] = None
         operation.unconfirmed_since = now = self._loop.time()
         operation.wait_deadline = now + wait_s
-        operation.timer_slot = self._timers.add(operation, min(wait_s, settings.outcome_timeout_s))
+        delay_s = min(wait_s, settings.outcome_timeout_s, COMPRESSION_DELAY_S)
+        operation.timer_slot = self._timers.add(operation, delay_s)
         self._send(operation)
 
     def cancel(self, operation: Operation) -> None:
@@ -379,7 +383,16 @@ class Owners:
         operation.buffered_bytes = 0
         operation.resubmit = None
 
+    def _shrink_body(self, operation: Operation, has_output: bool) -> None:
+        if operation.retained_bytes:
+            size_bytes = operation.shrink_body(has_output)
+            self.retained_bytes += size_bytes - operation.retained_bytes
+            operation.retained_bytes = size_bytes
+
     def _check_deadlines(self, operation: Operation) -> None:
+        is_filling = self.retained_bytes > COMPRESSION_SHARE * self.settings.buffered_bytes
+        if is_filling and operation.is_admitted:
+            self._shrink_body(operation, has_output=False)
         now = self._loop.time() + CLOCK_RESOLUTION_S
         if now >= operation.wait_deadline:
             self._stop_waiting(operation)
@@ -413,9 +426,7 @@ class Owners:
             elif type(reply) is calls.TextDelta:
                 if type(operation.request) is calls.GetCall:
                     operation.request.has_output = True
-                if operation.retained_bytes and operation.release_prompt():
-                    self.retained_bytes -= operation.retained_bytes
-                    operation.retained_bytes = 0
+                self._shrink_body(operation, has_output=True)
                 operation.handle_progress(reply)
             elif type(reply) is calls.Admitted:
                 self._confirm_call(operation, reply)

@@ -85,9 +85,9 @@ class Operation(ABC):
         """Return a `SupplyPrompt.content`, or None if the request does not have the prompt."""
         return None
 
-    def release_prompt(self) -> bool:
-        """The call has output. Free the body and return true if no retry could use it."""
-        return False
+    def shrink_body(self, has_output: bool) -> int:
+        """Free or compress what `encode_whole_prompt` needs, and return its new size."""
+        return self.retained_bytes
 
     def handle_progress(self, reply: calls.Admitted | calls.TextDelta) -> None:  # noqa: B027
         """Receive a reply that is not the last."""

@@ -13,7 +13,8 @@ from typing import Any
 
 import msgspec
 
-from plas.gateway.compatible.rendering import DeltaTemplate, Renderer, build_divergence_error
+from plas.gateway.compatible.rendering import DeltaTemplate, Renderer
+from plas.gateway.compatible.volatility import RetainedBody
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_unavailable_error
 from plas.gateway.http.exchange import FETCH_TIMEOUT_S, Exchange, HttpError
@@ -25,7 +26,6 @@ from plas.protocol.engines import (
     CONTEXT_OVERFLOW_PREFIX,
     LOGPROBS_CHANNEL,
     UNLISTED_VARIANT_CAUSE,
-    Sampling,
 )
 from plas.protocol.routing import get_public_id
 from plas.protocol.segments import find_context_overflow
@@ -50,15 +50,14 @@ _find_prompt_tokens = re.compile(r"(\d{1,9}) (?:input )?tokens|\(length (\d{1,9}
 class Completion(Operation):
     __slots__ = (
         "_admitted",
+        "_body",
         "_created_unix_s",
-        "_encode_prompt",
         "_exchange",
         "_gateway",
         "_has_generated_id",
         "_has_sent_events",
         "_id_headers",
         "_renderer",
-        "_sampling",
         "_silence_slot",
         "_template",
     )
@@ -68,14 +67,12 @@ class Completion(Operation):
         gateway: Gateway,
         exchange: Exchange,
         renderer: Renderer,
-        encode_prompt: Callable[[], bytes] | None = None,
+        body: RetainedBody | None = None,
         has_generated_id: bool = False,
-        sampling: Sampling | None = None,
     ) -> None:
-        """`encode_prompt` holds the request's body, and is kept only if the call is volatile."""
-        self._encode_prompt = encode_prompt
+        """`body` is kept only if the call is volatile."""
+        self._body = body
         self._has_generated_id = has_generated_id
-        self._sampling = sampling
         self._gateway = gateway
         self._exchange = exchange
         self._renderer = renderer
@@ -108,7 +105,7 @@ class Completion(Operation):
             self._exchange.model, self._exchange.token_counts = reply.model, (reply.prompt_tokens,)
             self._set_creation_time(reply)
             if not reply.is_volatile:
-                self._encode_prompt = None
+                self._body = None
             self._identify_call(reply.program_id, reply.call_id)
             if (timeout_s := self._choose_start_timeout_s()) is not None:
                 self._set_timer(self._exchange.started_at + timeout_s - time.monotonic())
@@ -124,13 +121,10 @@ class Completion(Operation):
         self._gateway.send_error(self._exchange, error)
 
     def encode_whole_prompt(self) -> bytes | None:
-        return self._encode_prompt() if self._encode_prompt else None
+        return self._body.encode_prompt() if self._body else None
 
-    def release_prompt(self) -> bool:
-        if self._sampling is None or self._sampling.is_deterministic():
-            return False
-        self._encode_prompt = _reject_retry
-        return True
+    def shrink_body(self, has_output: bool) -> int:
+        return self._body.shrink(has_output) if self._body else 0
 
     def has_started_response(self) -> bool:
         return self._exchange.status != 0
@@ -318,11 +312,6 @@ class ParentRead(StreamedCompletion):
 
     def _identify_call(self, program_id: str, call_id: str) -> None:
         """The IDs of the request are those of the parent."""
-
-
-def _reject_retry() -> bytes:
-    """A server has failed after sampled output, and no cache has the prompt for another attempt."""
-    raise build_divergence_error()
 
 
 def _describe_overflow(cause: str) -> str:

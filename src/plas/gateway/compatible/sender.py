@@ -15,7 +15,7 @@ from plas.gateway.compatible.requests import (
     RequestDecoder,
     RequestIdentity,
 )
-from plas.gateway.compatible.volatility import can_keep_body
+from plas.gateway.compatible.volatility import RetainedBody, can_keep_body
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import (
@@ -181,10 +181,9 @@ class CompletionSender(CallSender):
             exchange.check_stream_support()
         renderer.slot_maps = gateway.owners.slot_maps
         operation_type = StreamedCompletion if self.identity.is_streaming else Completion
-        encode_prompt = partial(_encode_whole_prompt, gateway.prompts, self.decode, self.body)
-        operation = operation_type(
-            gateway, exchange, renderer, encode_prompt, self.has_generated_id, sampling
-        )
+        translate = partial(_encode_whole_prompt, gateway.prompts, self.decode)
+        body = RetainedBody(self.body, sampling, translate)
+        operation = operation_type(gateway, exchange, renderer, body, self.has_generated_id)
         self._start(operation, request, on_error)
 
     def _start(
