@@ -125,7 +125,7 @@ def compute_level(request: Request[HandleT], attained_service_us: int, output_to
     if request.token_interval_s < math.inf:
         return attained_service_us.bit_length()
     # A waiting request holds its context or must recompute it, so large contexts run first.
-    context_tokens = request.prompt_tokens
+    context_tokens = request.prompt_tokens + request.priority.held_tokens
     if request.priority.deferred_class in SPARE_CLASSES:
         # Long outputs would otherwise take turns in the cache, and none of them would end.
         context_tokens += request.resumed_tokens + output_tokens

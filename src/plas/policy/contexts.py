@@ -62,6 +62,18 @@ class ProgramState(msgspec.Struct, gc=False, eq=False):
     """Its first prompt without the last message, which later programs can share."""
     extends_predecessor: bool = False
     """Whether its first prompt contains that of an earlier program, as a whole history does."""
+    idle_binding: "Binding | None" = None
+    """That of its last call, while the context still counts as load."""
+    context_tokens: int = 0
+    """The prompt of its latest bound call, until another model continues that conversation."""
+    held_tokens: int = 0
+    """The `context_tokens` that other models had cached when its latest call arrived."""
+
+    def deactivate(self) -> None:
+        """Stop counting its idle context as load."""
+        if (binding := self.idle_binding) is not None:
+            self.idle_binding = None
+            binding.load.add_tokens(-binding.tokens, binding.priority_class)
 
     def predict_open_service_us(self) -> float:
         """Return the expected service of all open calls but one.
@@ -94,7 +106,6 @@ class Binding(msgspec.Struct, gc=False):
     prefill_us: int
     output_tokens: int
     """Its expected output."""
-    expires_at: float = 0.0
 
 
 def get_program_state(member: PoolMember) -> ProgramState:
@@ -105,6 +116,22 @@ def get_program_state(member: PoolMember) -> ProgramState:
 def get_binding(call: OpenCall) -> Binding:
     assert isinstance(call.policy_state, Binding)
     return call.policy_state
+
+
+def leave_other_models(call: OpenCall) -> int:
+    """Return the tokens that other models cache for the program, while it waits for `call`.
+
+    They no longer count as load there. A pause that includes a call is several times as long as one
+    for a tool, and counting it would leave those engines with short batches.
+    """
+    held_tokens = 0
+    for member in call.program.members.values():
+        if member is not call.member and isinstance(state := member.policy_state, ProgramState):
+            state.deactivate()
+            if state.find_branch(call) is not None:
+                state.context_tokens = 0
+            held_tokens += state.context_tokens if state.loads else 0
+    return held_tokens
 
 
 def predict_output_tokens(call: OpenCall) -> int:
@@ -153,7 +180,8 @@ class ContextTracker:
         self._states: dict[tuple[str, str], ProgramState] = {}
         self._pool = pool
         self.idle_grace_s = 0.0
-        self._idle: OrderedDict[ProgramState, Binding] = OrderedDict()
+        self._idle: OrderedDict[ProgramState, float] = OrderedDict()
+        """When each `idle_binding` expires."""
         self._branch_returns = _ReturnRate()
         self._successors = _ReturnRate()
         self._first_prompt_ends: OrderedDict[bytes, None] = OrderedDict()
@@ -228,7 +256,7 @@ class ContextTracker:
         state.last_load = load
         if load not in state.loads:
             state.loads.append(load)
-        tokens = call.prompt_tokens
+        tokens = state.context_tokens = call.prompt_tokens
         state.tenant.bound_tokens += tokens
         if not call.parent_tokens:
             prefill_us = 0  # Its estimate ignores a cached prefix, which can be most of the prompt.
@@ -265,8 +293,7 @@ class ContextTracker:
         if state.bound_count:
             load.add_tokens(-binding.tokens, binding.priority_class)
         else:
-            if state in self._idle:
-                self.deactivate(state)
+            self.deactivate(state)
             if report is not None and not call.parent_tokens:
                 # What it has found in the cache belongs to other programs too.
                 shared_tokens = min(max(report.cached_tokens, report.shared_tokens), binding.tokens)
@@ -274,8 +301,7 @@ class ContextTracker:
                     shared_tokens = binding.tokens  # Most of these programs make no further call.
                 binding.tokens -= shared_tokens
                 load.add_tokens(-shared_tokens, binding.priority_class)
-            binding.expires_at = now + self.idle_grace_s
-            self._idle[state] = binding
+            state.idle_binding, self._idle[state] = binding, now + self.idle_grace_s
         return load
 
     def record_eviction(self, load: EngineLoad, owner: tuple[str, str]) -> None:
@@ -287,13 +313,12 @@ class ContextTracker:
                 self.deactivate(state)
 
     def deactivate(self, state: ProgramState) -> None:
-        """Stop counting the idle context of the program with `state`."""
-        if (binding := self._idle.pop(state, None)) is not None:
-            binding.load.add_tokens(-binding.tokens, binding.priority_class)
+        if self._idle.pop(state, None) is not None:
+            state.deactivate()
 
     def expire_idle(self, now: float) -> None:
         while self._idle:
-            state, binding = next(iter(self._idle.items()))
-            if binding.expires_at > now:
+            state, expires_at = next(iter(self._idle.items()))
+            if expires_at > now:
                 return
             self.deactivate(state)

@@ -12,7 +12,13 @@ import msgspec
 
 from plas.policy.batch_admission import BatchAdmission
 from plas.policy.call_queue import CallQueue
-from plas.policy.contexts import ContextTracker, ProgramState, get_binding, get_program_state
+from plas.policy.contexts import (
+    ContextTracker,
+    ProgramState,
+    get_binding,
+    get_program_state,
+    leave_other_models,
+)
 from plas.policy.deadlines import DeadlinePlacement
 from plas.policy.engines import ASSUMED_SPEC, CANDIDATE_COUNT, EngineLoad, EnginePool, Restriction
 from plas.policy.interface import Dispatcher, Rejection
@@ -410,6 +416,8 @@ class PlasPolicy:
     def _add_call(self, call: OpenCall) -> ProgramState:
         state = get_program_state(call.member)
         self._contexts.deactivate(state)
+        if len(call.program.members) > 1:
+            state.held_tokens = leave_other_models(call)
         if not state.call_count:
             if state.last_load is None and not call.parent_tokens:
                 self._contexts.record_first_call(call, state)
@@ -573,4 +581,7 @@ class PlasPolicy:
         self._contexts.bind_call(
             call, load, costs.priority_class, costs.deadline_weight, costs.prefill_us
         )
+        held_tokens = get_program_state(call.member).held_tokens
+        if held_tokens and priority.get_class() is BACKGROUND:
+            priority = msgspec.structs.replace(priority, held_tokens=held_tokens)
         self._dispatcher.start_attempt(call, load.handle, now, costs.prefill_us, priority)

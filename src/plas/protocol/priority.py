@@ -42,6 +42,8 @@ class Priority(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """The tenant's weight relative to the others'. Attained service is divided by it."""
     step_ratio: float = 0.0
     """For `SPARE_CLASSES`: its prefill may lengthen a step to this multiple of the overhead."""
+    held_tokens: int = 0
+    """For a background call: the contexts that its program has cached in other models."""
 
     def get_class(self) -> PriorityClass:
         return FOREGROUND if self.slowdown_target < math.inf else self.deferred_class
