@@ -102,6 +102,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [shard-cost](shard-cost.md): a scheduler's work per call, and its behaviour past saturation.
 - [scale-out](scale-out.md): runs on many machines.
 - [time-budget](time-budget.md): where the time goes with 4,000 stock servers.
+- [target-fleet-rerun](target-fleet-rerun.md): the causes of its tail, its stalls and its stored prompts, and a second run.
 
 ## Operations
 
