@@ -64,6 +64,7 @@ def main():
     parser.add_argument(
         "--fault-targets", nargs="*", default=FAULT_TARGETS, help="one list per concurrent loop"
     )
+    parser.add_argument("--retention-s", type=int, help="let programs expire")
     parser.add_argument("--step-s", type=float, default=35, help="the duration of `run_load`")
     parser.add_argument("--check-only", action="store_true", help="check an existing record")
     parser.add_argument("--plant", action="store_true", help="also plant one defect per rule")

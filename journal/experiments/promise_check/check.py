@@ -20,7 +20,10 @@ class Checker(Index):
         self.violations, self.counts = defaultdict(list), Counter()
         self.results, self.admissions, self.deleted_at, self.states = {}, {}, {}, []
         self.final_results, self.final_states, self.waits_s = defaultdict(dict), {}, [(0, 0)]
-        self.deletions = {get_program_key(e) for e in self.all_requests if e["method"] == "DELETE"}
+        self.deletions, self.response_deletions = set(), defaultdict(dict)
+        """The programs that can be gone, and by program the operations of deleted responses."""
+        self.collect_deletions()
+        self.require("No log has a prompt or an output", not record["leaks"], record["leaks"])
         self.max_ceiling_us = max(line.get("ceiling_us", 0) for line in record["ledger"])
         self.require("No process exits by itself", not self.events["exit"], self.events["exit"])
         self.require("No process logs a traceback", not record["tracebacks"], record["tracebacks"])
@@ -48,6 +51,38 @@ class Checker(Index):
         if not condition:
             self.violations[rule].append(example)
 
+    def collect_deletions(self):
+        acknowledged = set(map(id, self.requests))
+        for event in self.all_requests:
+            if operation := event.get("deleted_operation"):
+                times = self.response_deletions[get_program_key(event)]
+                is_done = event["status"] == 200 and id(event) in acknowledged
+                times[operation] = event["end"] if is_done else times.get(operation, math.inf)
+            elif event["method"] == "DELETE":
+                self.deletions.add(get_program_key(event))
+        operations, absences = defaultdict(dict), {}
+        for event in self.requests:
+            key = get_program_key(event)
+            if "operation" in event and event["status"] in (200, 202) and not is_rejected(event):
+                operations[key].setdefault(event["operation"], event["start"])
+            if event["status"] == 410 or (event["status"] == 404 and event.get("is_final")):
+                absences.setdefault(key, event["end"])
+        for key, times in self.response_deletions.items():
+            if key in absences and times.keys() >= operations[key].keys():
+                self.deletions.add(key)  # An inferred program ends with its last response.
+        for event in self.events["retention"]:
+            for key in (absences.keys() & operations.keys()) - self.deletions:
+                times = (time for time in operations[key].values() if time < absences[key])
+                idle_s = absences[key] - max(times, default=0)
+                is_due = idle_s >= event["retention_s"] or key in self.restored_programs
+                self.require("P1 no program expires early", is_due, key, idle_s)
+                self.deletions.add(key)
+
+    def get_deleted_at(self, operation):
+        """Return when the deletion of a call's response was acknowledged, if one was sent."""
+        keys = map(get_program_key, self.operations.get(operation, ()))
+        return next(filter(None, (self.response_deletions[k].get(operation) for k in keys)), None)
+
     def is_restored(self, event):
         """Return whether a restore can have removed the request's call or an earlier one."""
         keys = (get_program_key(event), (event["tenant"], event.get("previous_program")))
@@ -72,6 +107,12 @@ class Checker(Index):
                 code in ("stream_diverged", "outcome_unknown", "gateway_stopping", "call_claimed")
                 or (is_rejected(event) and status == 200)
                 or (status == 404 and (event.get("is_final") or event.get("is_probe")))
+                or (
+                    status == 404
+                    and self.get_deleted_at(
+                        event.get("deleted_operation") or event.get("operation")
+                    )
+                )
                 or (status in (400, 404, 422) and self.is_restored(event))
                 or (code == "call_failed" and self.count_failed_runs(event["operation"]) >= 3)
                 or (code == "call_cancelled" and not event.get("has_id", True))
@@ -101,8 +142,12 @@ class Checker(Index):
             self.deleted_at.setdefault(key, event["end"])
             self.require("P1 410 only after a deletion", key in self.deletions, event)
         if status in (200, 202, 404, 410) and event["start"] > self.deleted_at.get(key, math.inf):
+            is_inferred = key[1].startswith(("prompt-", "s"))
+            has_no_tombstone = status == 404 and is_inferred and self.events["retention"]
             self.require(
-                "P1 410 after a deletion", status == 410 or event["method"] == "DELETE", event
+                "P1 410 after a deletion",
+                status == 410 or event["method"] == "DELETE" or has_no_tombstone,
+                event,
             )
         if status not in (200, 202):
             return
@@ -235,7 +280,9 @@ class Checker(Index):
             if event["status"] == 410:
                 keys = set(map(get_program_key, events))
                 self.require(
-                    "P1 410 only after a deletion", keys & self.deletions or is_restored, event
+                    "P1 410 only after a deletion",
+                    keys & self.deletions or is_restored or self.get_deleted_at(operation),
+                    event,
                 )
             if event["method"] == "POST" and event["is_done"]:
                 self.check_vendor_reply(event, len(events) == 1 or has_id)
@@ -267,7 +314,9 @@ class Checker(Index):
             self.require(
                 "Programs: a follow-up continues its program", is_same or not is_only_call, reply
             )
-        if key in self.deletions:
+        if deleted_at := self.get_deleted_at(reply["operation"]):
+            self.require("P1 410 after a deletion", reply["start"] < deleted_at, reply)
+        if key in self.deletions or deleted_at:
             return
         result = self.final_results[key].get(reply["call"], {})
         is_stored = (
@@ -322,11 +371,11 @@ class Checker(Index):
     def was_returned(self, events, run):
         """Return whether the host has given up `run` for a call of a higher priority."""
         return any(
-            "returned_us" in lines[-1]
-            and -1 < lines[-1]["time_unix_s"] - run["time"] < run["end"] - run["time"] + 3
+            "returned_us" in line and run["time"] - 1 < line["time_unix_s"] < run["end"] + 3
             for key in set(map(get_program_key, events))
             for (call_id, _, _), lines in self.attempts[key].items()
             if call_id[1:] == str(run["operation"])
+            for line in lines
         )
 
     def check_service(self):
@@ -365,7 +414,8 @@ class Checker(Index):
                 self.require(
                     "P3 service covers the servers' logs", service_us >= server_us, server_us, event
                 )
-            if event.get("is_final") and key not in self.restored_programs:
+            is_whole = key not in self.deletions and not self.response_deletions[key]
+            if event.get("is_final") and is_whole and key not in self.restored_programs:
                 self.check_charge(key, service_us, work_us, runs)
 
     def check_charge(self, key, service_us, work_us, runs):
@@ -453,6 +503,8 @@ class Checker(Index):
                     for name in names
                 )
                 self.require("Usage does not decrease", is_monotonic, earlier, later)
+        if self.events["retention"]:
+            return
         results = [
             call
             for key, calls in self.final_results.items()

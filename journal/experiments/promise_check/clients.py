@@ -271,6 +271,7 @@ class Clients:
             None,
             None,
         )
+        responses = []
         for turn in range(min(12, int(random.paretovariate(1.1)) + 2)):
             model = random.choice(self.models) if random.random() < 0.2 else model
             has_tool = has_tools and model not in SIMULATED_MODELS and random.random() < 0.7
@@ -318,6 +319,12 @@ class Clients:
             if api == "responses" and is_new_release and not has_twin and random.random() < 0.3:
                 arguments = (tenant, "GET", f"/v1/responses/{previous_id}", None, {})
                 self.repeatable_requests.append((arguments, labels))
+            if api == "responses" and is_new_release and tenant != "a" and not has_twin:
+                if responses and random.random() < 0.3:  # The conversation must stay whole.
+                    path, deletion = responses.pop(random.randrange(len(responses)))
+                    await self.retry_request(tenant, "DELETE", path, **deletion)
+                deletion = {"deleted_operation": labels["operation"], "program": program}
+                responses.append((f"/v1/responses/{previous_id}", deletion))
             if random.random() < 0.3:
                 await self.retry_request(tenant, "GET", f"/v1/programs/{program}")
             if self.is_stopping:

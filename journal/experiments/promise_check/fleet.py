@@ -64,7 +64,10 @@ class Node:
         clock = f"unshare --time --monotonic {self.fleet.random.randrange(10**7)}"
         with open(f"{self.name}.log", "a") as log_file:
             self.process = subprocess.Popen(
-                f"{self.prefix} {clock} {command}".split(), stdout=log_file, stderr=log_file
+                f"{self.prefix} {clock} {command}".split(),
+                stdout=log_file,
+                stderr=log_file,
+                start_new_session=True,
             )
 
     def list_processes(self):
@@ -105,6 +108,7 @@ class Node:
 class Fleet:
     def __init__(self, random, record_event, session):
         self.random, self.record_event, self.session = random, record_event, session
+        self.retention_s = None
         self.nodes, self.plas, self.is_old_release = [], None, False
         self.cell_models, self.shard_counts, self.alias_model = (None, None), (2, 2), "large"
         self.models, self.are_faults_enabled, self.has_batch_tenant = ("large",), False, False
@@ -151,6 +155,7 @@ class Fleet:
 
     def write_config(self):
         text = f'secret = "{"ab" * 32}"\nshard_count = 2\n'
+        text += f"retention_s = {self.retention_s}\n" * bool(self.retention_s)
         for cell, model in enumerate(self.cell_models):
             schedulers = [f"{node.address}:7100" for node in self.list_nodes("sch", cell=cell)]
             text += f'[[cells]]\nstore = "postgres"\nshard_count = {self.shard_counts[cell]}\n'

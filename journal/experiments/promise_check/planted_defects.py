@@ -134,6 +134,10 @@ class Planter:
             for line in lines:
                 line["time_unix_s"] += 10**6
 
+    def expire_program(self):
+        self.record["events"].append({"kind": "retention", "retention_s": 10**6, "end": 0})
+        self.append_copy(self.find_admission()[1], status=410)
+
     def share_cache_salt(self):
         for line in self.record["servers"]:
             line["salt"] = "shared"
@@ -153,6 +157,8 @@ def is_stream(event):
 DEFECTS = {
     "No process exits by itself": lambda p: p.record["events"].append({"kind": "exit"}),
     "No process logs a traceback": lambda p: p.record["tracebacks"].append("sch00.log"),
+    "No log has a prompt or an output": lambda p: p.record["leaks"].append("sch00.log"),
+    "P1 no program expires early": lambda p: p.expire_program(),
     "P1 410 after a deletion": lambda p: p.append_copy(
         p.find_request(lambda e: e["method"] == "DELETE" and e["status"] == 200),
         method="GET",

@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 from collections import defaultdict
 
 FAULT_MARGIN_S = 8
@@ -13,19 +14,23 @@ def read_lines(path):
 
 
 def load_record(directory):
-    logs = (path for role in ("sch", "gw", "host") for path in directory.glob(f"{role}*.log"))
+    logs = {path.name: path.read_bytes() for path in directory.glob("*.log")}
+    roles = ("sch", "gw", "host", "commands")
     return {
         "events": read_lines(directory / "history.jsonl"),
         "ledger": [line for path in directory.glob("ledger/*") for line in read_lines(path)],
         "servers": [line for path in directory.glob("servers/*") for line in read_lines(path)],
-        "tracebacks": [path.name for path in logs if b"Traceback" in path.read_bytes()],
+        "tracebacks": [
+            n for n, text in logs.items() if n.startswith(roles) and b"Traceback" in text
+        ],
+        "leaks": [name for name, text in logs.items() if re.search(rb"greedy=|\d\.g \d", text)],
     }
 
 
 def get_error_code(event):
     error = event.get("error") or event.get("body", {}).get("error")
-    if "stream_diverged" in str(error):  # A Responses stream has the code in its message.
-        return "stream_diverged"
+    if isinstance(error, dict) and error.get("code") == "server_error":
+        return error["message"].partition(":")[0]  # A Responses stream has the code there.
     return error.get("code") or error.get("type") if isinstance(error, dict) else None
 
 

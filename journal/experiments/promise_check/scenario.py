@@ -54,7 +54,9 @@ class Scenario:
         """With an odd seed, the old release has one model per cell, and needs `plas migrate`."""
         fleet, old_plas = self.fleet, self.options.old_plas
         fleet.plas = old_plas or str(Path(sys.executable).with_name("plas"))
-        fleet.is_old_release = bool(old_plas)
+        fleet.is_old_release, fleet.retention_s = bool(old_plas), self.options.retention_s
+        if fleet.retention_s:
+            self.record_event(kind="retention", retention_s=fleet.retention_s)
         if old_plas and self.options.seed % 2:
             fleet.cell_models = fleet.models = MOCK_MODELS
             self.clients.models.append("small")
@@ -201,6 +203,11 @@ class Scenario:
             task.result()
         for task in pending:
             task.cancel()
+        # After a restore, a repeat can start a call.
+        entries = clients.repeatable_requests
+        await map_bounded(
+            clients.repeat_request, self.random.sample(entries, min(2500, len(entries)))
+        )
 
         async def is_idle():
             cluster = await self.read_cluster()
@@ -211,10 +218,6 @@ class Scenario:
         except TimeoutError:
             pending.add(None)
         self.record_event(kind="drain", pending_count=len(pending))
-        entries = clients.repeatable_requests
-        await map_bounded(
-            clients.repeat_request, self.random.sample(entries, min(2500, len(entries)))
-        )
         keys = set(clients.programs)
         for path in Path("ledger").iterdir():
             lines = map(json.loads, path.read_text().split("\n")[:-1])
