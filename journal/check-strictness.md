@@ -62,16 +62,16 @@ The other changes to existing tests alter no fault test's limit, timing or seed,
 ### Overcharges on real servers
 
 `plas check` reported an overcharge for 40 of 930,000 programs in the [runs with 4,000 servers](time-budget.md#the-promises). Their ledgers
-were not kept, so the cause was reproduced instead. Both causes were faults of the checker.
+were not kept, so the cause was reproduced instead. Both causes were faults of the checker, and a [later run](independent-review.md#release-050) showed a third.
 
 | Cause | Evidence | Fix |
 |---|---|---|
 | A client that leaves before the first output never learns its call's ID. The open call's grant is in the total | A paused server and such a client gave the same message, "92544475 exceeds the 431 in the ledgers plus 0". The total then fell to 745, which is the ledger's sum | A total records its open calls, and the second read waits for them |
 | A cancelled call was allowed one lost attempt | Two of the zone loss's three reports had two | A result records `attempt_count` |
+| A completed attempt was allowed no unreported work, such as that of a request which a full server had rejected | 73 ms in one of 2,047 programs, whose request had been repeated | The ledger records `unreported_us` |
 
-The ledger's `returned_us` replaces `displaced_us`. It marks each attempt that an adapter returns before its first token, with the
-most work that it has not reported. Any other attempt before a call's first work now needs a fault, as on simulated engines, and a
-returned one is allowed that work instead of its ceiling.
+The ledger's `is_returned` marks each attempt that an adapter displaces, or returns before its first token. Any other attempt before a call's first work now needs a fault, as on simulated engines, and a
+returned one is allowed its unreported work instead of its ceiling.
 
 ### A former primary's unwritten statuses
 

@@ -211,7 +211,7 @@ def test_first_attempt_is_not_lost_without_a_fault():
 @pytest.mark.parametrize(("excess_us", "expected"), [(0, []), (1, ["overcharge"])])
 def test_displacement_excuses_a_retry_and_its_own_bound(reported_us, excess_us, expected):
     run, last_line = Run(), build_line(5.5, "b", reported_us)
-    last_line.returned_us = 700
+    last_line.unreported_us, last_line.is_returned = 700, True
     run.ledger[2:] = [build_line(5.0, "b", reported_us)] * bool(reported_us)
     run.ledger += [last_line, build_line(6.0, "b", 2000, attempt=2)]
     run.set_final_total(4700 + reported_us + excess_us)
@@ -262,7 +262,8 @@ def test_cancelled_call_without_a_line_is_charged_only_if_a_host_is_lost(target,
 def add_server_line(run, call_id, attempt, returned_us=None):
     """Add the line of a real server's attempt that has reported no work."""
     line = build_line(4.5, call_id, 0, attempt)
-    line.ceiling_us, line.returned_us = 50 * GRANT_US, returned_us
+    line.ceiling_us, line.unreported_us = 50 * GRANT_US, returned_us or 0
+    line.is_returned = returned_us is not None
     run.ledger.append(line)
 
 
@@ -286,6 +287,14 @@ def test_attempts_before_a_server_s_first_work_need_a_return_or_a_fault(
         line.attempt, line.ceiling_us = 3, GRANT_US
     for attempt, returned_us in returned_us_by_attempt.items():
         add_server_line(run, "b", attempt, returned_us)
+    run.set_final_total(4000 + excess_us)
+    assert run.list_failed_checks() == expected
+
+
+@pytest.mark.parametrize(("excess_us", "expected"), [(700, []), (701, ["overcharge"])])
+def test_completed_attempt_is_charged_the_bound_of_a_rejected_request(excess_us, expected):
+    run = Run()
+    run.ledger[-1].unreported_us = 700
     run.set_final_total(4000 + excess_us)
     assert run.list_failed_checks() == expected
 

@@ -34,10 +34,11 @@ def test_ledger_has_the_highest_ceiling_of_a_server_attempt(tmp_path, is_server)
     ("outcome", "cause", "unconfirmed_us", "expected"),
     [
         ("aborted", ABORT_CAUSE, 0, []),
-        ("aborted", ABORT_CAUSE, 300, [(500, None)]),
-        ("lost", "", 0, [(500, None)]),
-        ("aborted", SERVER_QUEUE_CAUSE, 0, [(500, 0)]),
-        ("errored", "HTTP 500", 300, [(500, 300)]),
+        ("aborted", ABORT_CAUSE, 300, [(300, False)]),
+        ("lost", "", 0, [(0, False)]),
+        ("aborted", SERVER_QUEUE_CAUSE, 0, [(0, True)]),
+        ("errored", "HTTP 500", 300, [(300, True)]),
+        ("completed", "stop", 300, [(300, False)]),
     ],
 )
 def test_attempt_without_service_has_a_line_if_it_is_charged_or_returned(
@@ -51,4 +52,6 @@ def test_attempt_without_service_has_a_line_if_it_is_charged_or_returned(
     report.unconfirmed_service_us = unconfirmed_us
     ledger.record_reports(group, [report, report], 0.0)
     ledger.close()
-    assert [(line.ceiling_us, line.returned_us) for line in read_ledgers([tmp_path])] == expected
+    lines = list(read_ledgers([tmp_path]))
+    assert [(line.unreported_us, line.is_returned) for line in lines] == expected
+    assert all(line.ceiling_us == 500 for line in lines)

@@ -63,12 +63,14 @@ class Checker(Index):
         operations, absences = defaultdict(dict), {}
         for event in self.requests:
             key = get_program_key(event)
-            if "operation" in event and event["status"] in (200, 202) and not is_rejected(event):
+            if key[1] and "operation" in event and event["status"] in (200, 202) and not is_rejected(event):
                 operations[key].setdefault(event["operation"], event["start"])
             if event["status"] == 410 or (event["status"] == 404 and event.get("is_final")):
-                absences.setdefault(key, event["end"])
+                if not self.get_deleted_at(operation := event.get("operation")):
+                    for other in self.operations.get(operation, [event]):
+                        absences.setdefault(get_program_key(other), event["end"])
         for key, times in self.response_deletions.items():
-            if key in absences and times.keys() >= operations[key].keys():
+            if times and key in absences and times.keys() >= operations[key].keys():
                 self.deletions.add(key)  # An inferred program ends with its last response.
         for event in self.events["retention"]:
             for key in (absences.keys() & operations.keys()) - self.deletions:
@@ -169,7 +171,9 @@ class Checker(Index):
         if "results" in body:
             first = int(event["path"].partition("after=")[2] or 0) + 1
             sequences = [call["sequence"] for call in body["results"]]
-            is_dense = sequences == list(range(first, first + len(sequences)))
+            gap_count = max(sequences, default=first - 1) - first + 1 - len(sequences)
+            is_dense = sequences == sorted(set(sequences))  # A deleted response leaves a gap.
+            is_dense &= 0 <= gap_count <= len(self.response_deletions[key])
             self.require("P2 sequence numbers have no gap", is_dense, key, sequences)
             if event.get("is_final"):
                 self.final_results[key] |= {call["call_id"]: call for call in body["results"]}
@@ -371,7 +375,7 @@ class Checker(Index):
     def was_returned(self, events, run):
         """Return whether the host has given up `run` for a call of a higher priority."""
         return any(
-            "returned_us" in line and run["time"] - 1 < line["time_unix_s"] < run["end"] + 3
+            "is_returned" in line and run["time"] - 1 < line["time_unix_s"] < run["end"] + 3
             for key in set(map(get_program_key, events))
             for (call_id, _, _), lines in self.attempts[key].items()
             if call_id[1:] == str(run["operation"])
@@ -419,8 +423,17 @@ class Checker(Index):
                 self.check_charge(key, service_us, work_us, runs)
 
     def check_charge(self, key, service_us, work_us, runs):
-        results = self.final_results[key].values()
+        results, attempts = self.final_results[key].values(), self.attempts[key].values()
+        unreported_us = sum(lines[-1].get("unreported_us", 0) for lines in attempts)
+        rejection_times = [
+            time
+            for operation in self.program_operations[key]
+            for time in self.rejections[operation]
+        ]
         if all(call["attempt_count"] == 1 and call["status"] == "completed" for call in results):
+            if any(time < self.upgraded_at for time in rejection_times):
+                return  # The ledger of 0.4.0 lacks the bound of a rejected request.
+            service_us -= unreported_us * bool(rejection_times)
             self.require(
                 "Charge is exact without a lost attempt",
                 service_us == work_us,
@@ -436,7 +449,7 @@ class Checker(Index):
             return
         if any(v[0]["time_unix_s"] < self.upgraded_at + 60 for v in self.attempts[key].values()):
             return  # The ledger of 0.4.0 has no ceilings.
-        allowance_us = 0
+        allowance_us = unreported_us
         for call in results:
             for number in range(1, call["attempt_count"] + (call["status"] != "completed")):
                 allowance_us += self.bound_unused_grant_us(key, call, number)
@@ -451,8 +464,8 @@ class Checker(Index):
         last_line = next((v[-1] for k, v in attempts if k[:2] == (call["call_id"], number)), {})
         if call["model"] == "builtin":
             return GRANT_US + 2 * 20 * (call["usage"]["prompt_tokens"] + 400)
-        if "returned_us" in last_line and not self.is_near_fault(last_line):
-            return last_line["returned_us"]
+        if "is_returned" in last_line and not self.is_near_fault(last_line):
+            return 0
         return GRANT_US + last_line.get("ceiling_us", self.max_ceiling_us)
 
     def is_near_fault(self, line):

@@ -47,6 +47,9 @@ class MockServer:
     async def complete_chat(self, request):
         body = await request.json()
         if self.open_count >= self.slot_count:
+            if match := re.match(r"op=(\d+)", get_text(body["messages"][-1])):
+                line = {"event": "rejected", "operation": int(match[1]), "time": time.time()}
+                self.log_file.write(json.dumps(line) + "\n")
             return web.json_response({"error": {"message": "full"}}, status=429)
         self.open_count += 1
         try:

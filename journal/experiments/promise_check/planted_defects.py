@@ -97,7 +97,8 @@ class Planter:
 
     def find_run_start(self):
         operation = self.find_reply()["operation"]
-        return next(line for line in self.record["servers"] if line["operation"] == operation)
+        lines = (line for line in self.record["servers"] if line["operation"] == operation)
+        return next(line for line in lines if line["event"] == "start")
 
     def repeat_run(self, delay_s):
         """The repeated run has no fault near it."""

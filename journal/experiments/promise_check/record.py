@@ -70,7 +70,12 @@ class Index:
             attempts[line["call_id"], line["attempt"], line["engine"]].append(line)
         self.runs = defaultdict(dict)
         """The servers' runs by operation and run ID."""
+        self.rejections = defaultdict(list)
+        """By operation, the times at which a server has answered 429."""
         for line in record["servers"]:
+            if line["event"] == "rejected":
+                self.rejections[line["operation"]].append(line["time"])
+                continue
             run = self.runs[line["operation"]].setdefault(line["run"], line | {"samples": []})
             run |= {
                 "end": line["time"],
@@ -85,6 +90,9 @@ class Index:
             if fault["action"] == "restore":
                 self._remove_lost_history(fault)
         self.operations = self._group_by_operation(self.requests)
+        self.program_operations = defaultdict(set)
+        for event in self.requests:
+            self.program_operations[get_program_key(event)].add(event.get("operation"))
 
     @staticmethod
     def _group_by_operation(requests):

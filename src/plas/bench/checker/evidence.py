@@ -46,7 +46,8 @@ class LedgerLine(msgspec.Struct, gc=False):
     decode_tokens: int
     service_us: int
     waited_s: float = 0.0
-    returned_us: int | None = None
+    unreported_us: int = 0
+    is_returned: bool = False
     ceiling_us: int = 0
 
 
@@ -79,8 +80,10 @@ class CallLog(msgspec.Struct, gc=False):
     streams: list[Streamed] = []
     failures: list[Failure] = []
     attempts: list[AttemptLog] = []
-    returned_us: dict[int, int] = {}
-    """By the number of each attempt that an adapter has returned, its most unreported work."""
+    unreported_us: dict[int, int] = {}
+    """By attempt number, the most work that a real server has not reported."""
+    returned_numbers: tuple[int, ...] = ()
+    """The attempts that an adapter has given back to the shard."""
     ceilings_us: dict[int, int] = {}
     """By the number of each attempt on a real server, its highest `LedgerLine.ceiling_us`."""
     abandoned_at: float | None = None
@@ -295,9 +298,11 @@ class Evidence:
         if has_new_ceiling := line.ceiling_us > call.ceilings_us.get(line.attempt, 0):
             call.ceilings_us[line.attempt] = line.ceiling_us
             self.max_ceiling_us = max(self.max_ceiling_us, line.ceiling_us)
-        if line.returned_us is not None:
-            call.returned_us[line.attempt] = line.returned_us
-        if line.returned_us is not None or has_new_ceiling:
+        if line.unreported_us:
+            call.unreported_us[line.attempt] = line.unreported_us
+        if line.is_returned:
+            call.returned_numbers += (line.attempt,)
+        if line.unreported_us or line.is_returned or has_new_ceiling:
             earlier = (item.get_service_us() for item in attempts if item.number == line.attempt)
             if line.service_us <= max(earlier, default=0):
                 return

@@ -101,7 +101,7 @@ def find_lost_attempts(evidence: Evidence, call: CallLog) -> set[int]:
         return set()
     waits = _find_returned_attempts(evidence, call).items()
     returned = {number for number, wait in waits if not evidence.find_outages(*wait)}
-    numbers = set(range(1, attempt_count)) - returned - call.returned_us.keys()
+    numbers = set(range(1, attempt_count)).difference(returned, call.returned_numbers)
     if call.attempts and call.attempts[-1].number == attempt_count:
         return numbers  # `check_reruns` requires a fault for each.
     ended_at = call.results[0].at if call.results else math.inf
@@ -135,11 +135,10 @@ def check_service_ceiling(evidence: Evidence, program: ProgramLog) -> Iterator[V
         return
     allowance_us = 0
     for call in program.calls.values():
-        allowance_us += sum(call.returned_us.values())
         numbers = find_lost_attempts(evidence, call)
         if call.results and call.results[0].status != "completed":
             if (last_number := call.count_attempts()) in call.ceilings_us:
-                numbers |= {last_number} - call.returned_us.keys()  # An interrupted request.
+                numbers |= {last_number} - set(call.returned_numbers)  # An interrupted request.
             elif any(
                 outage.lost_engine_prefixes
                 for outage in evidence.find_outages(
@@ -147,6 +146,9 @@ def check_service_ceiling(evidence: Evidence, program: ProgramLog) -> Iterator[V
                 )
             ):
                 allowance_us += evidence.max_ceiling_us  # A lost host has written no line.
+        allowance_us += sum(
+            us for number, us in call.unreported_us.items() if number not in numbers
+        )
         for number in numbers:
             allowance_us += _compute_unused_grant_us(evidence, call, number)
     work_us = measure_work_us(program)
@@ -168,7 +170,7 @@ def check_reruns(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]
                 after.service_us <= before.service_us for before, after in pairwise(attempt.samples)
             )
         ]
-        returned = _find_returned_attempts(evidence, call).keys() | call.returned_us.keys()
+        returned = _find_returned_attempts(evidence, call).keys() | call.returned_numbers
         if call.attempts and (numbers := set(range(1, call.attempts[0].number)) - returned):
             submitted_at = call.find_earliest_admission()
             started_at = call.attempts[0].samples[0].at + evidence.max_clock_skew_s

@@ -42,29 +42,28 @@ class LedgerEntry(msgspec.Struct, gc=False, omit_defaults=True):
     service_us: int
     waited_s: float | None = None
     """Model seconds since the last token, if the call is waiting."""
-    returned_us: int | None = None
-    """The most unreported work, if the adapter has returned the attempt to its shard."""
+    unreported_us: int = 0
+    """At the end of an attempt, the most work that a real server can have done in addition."""
+    is_returned: bool = False
+    """The adapter has given the call back to its shard."""
     ceiling_us: int = 0
     """On a real server, the highest ceiling dispatched, or requested without `grant_us`."""
 
 
-def _get_returned_us(dispatch: Dispatch, report: Work) -> int | None:
+def _is_return(dispatch: Dispatch, report: Finished) -> bool:
     """A return is a displacement, or precedes the first token of a full, slow or failed server."""
-    if not isinstance(report, Finished) or report.outcome in ("completed", "failed", "lost"):
-        return None
+    if report.outcome in ("completed", "failed", "lost"):
+        return False
     if report.outcome == "aborted" and dispatch.priority.get_class() in SPARE_CLASSES:
-        return report.unconfirmed_service_us
-    is_returned = not report.decode_tokens and report.finish_reason != ABORT_CAUSE
-    return report.unconfirmed_service_us if is_returned else None
+        return True
+    return not report.decode_tokens and report.finish_reason != ABORT_CAUSE
 
 
 def _get_requested_us(report: Work) -> int:
-    """An attempt that is charged for unreported work gets a line, even without any service."""
+    """A lost attempt gets a line, even without any service."""
     if isinstance(report, Progress) and report.needs_grant:
         return report.service_us + report.prefill_us
-    if isinstance(report, Finished) and report.outcome != "completed":
-        return int(report.outcome == "lost" or report.unconfirmed_service_us > 0)
-    return 0
+    return int(isinstance(report, Finished) and report.outcome == "lost")
 
 
 class Ledger:
@@ -104,10 +103,13 @@ class Ledger:
             elif isinstance(report, Work) and (dispatch := group.dispatches.get(report.attempt_id)):
                 earlier_us, ceiling_us = recorded_us.get(report.attempt_id, (0, 0))
                 spec = self.engine_specs[report.engine]
-                returned_us = _get_returned_us(dispatch, report) if spec.is_server else None
+                unreported_us, is_returned = 0, False
+                if spec.is_server and isinstance(report, Finished):
+                    unreported_us = report.unconfirmed_service_us
+                    is_returned = _is_return(dispatch, report)
                 requested_us = _get_requested_us(report) if spec.is_server else 0
                 # A return counts as growth, so that it has exactly one line.
-                service_us = report.service_us + (returned_us is not None)
+                service_us = report.service_us + unreported_us + is_returned
                 if service_us <= earlier_us and requested_us <= ceiling_us:
                     continue
                 if spec.is_server:
@@ -125,7 +127,8 @@ class Ledger:
                         report.decode_tokens,
                         report.service_us,
                         report.waited_s + lag_s if report.waited_s else None,
-                        returned_us,
+                        unreported_us,
+                        is_returned,
                         ceiling_us,
                     )
                 )
