@@ -63,17 +63,22 @@ class Checker(Index):
         operations, absences = defaultdict(dict), {}
         for event in self.requests:
             key = get_program_key(event)
-            if key[1] and "operation" in event and event["status"] in (200, 202) and not is_rejected(event):
+            if (
+                key[1]
+                and "operation" in event
+                and event["status"] in (200, 202)
+                and not is_rejected(event)
+            ):
                 operations[key].setdefault(event["operation"], event["start"])
-            if event["status"] == 410 or (event["status"] == 404 and event.get("is_final")):
-                if not self.get_deleted_at(operation := event.get("operation")):
-                    for other in self.operations.get(operation, [event]):
-                        absences.setdefault(get_program_key(other), event["end"])
+            is_absent = event["status"] == 410 or (event["status"] == 404 and "is_final" in event)
+            if is_absent and not self.get_deleted_at(operation := event.get("operation")):
+                for other in self.operations.get(operation, [event]):
+                    absences.setdefault(get_program_key(other), event["end"])
         for key, times in self.response_deletions.items():
             if times and key in absences and times.keys() >= operations[key].keys():
                 self.deletions.add(key)  # An inferred program ends with its last response.
         for event in self.events["retention"]:
-            for key in (absences.keys() & operations.keys()) - self.deletions:
+            for key in absences.keys() - self.deletions:
                 times = (time for time in operations[key].values() if time < absences[key])
                 idle_s = absences[key] - max(times, default=0)
                 is_due = idle_s >= event["retention_s"] or key in self.restored_programs
