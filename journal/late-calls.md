@@ -113,5 +113,4 @@ Seed 3101 at 6fb0c1ed, on built-in engines. Sixteen of seventeen rows are within
 | `mixed-speed` | 2.28 | Claude Code | 3.88 |
 | `steady` | 2.41 | Claude Code, `tiered-cache` | **3.14** |
 
-The same file gives 1.95 on 0.4.0, and 3.14 at a7cc75af, before this entry's changes. A bisection ends at two commits: 277f7ee3, which gives flooding
-tenants only spare capacity, and 7bb8be76. The loss is in the two smallest deciles of work, and the longest wait rose from 38 to 82 s. It is not fixed.
+The same file gives 1.95 on 0.4.0, and 3.14 at a7cc75af, before this entry's changes. [tiered-cache](tiered-cache.md#successors-and-a-regression) has the cause and the fix.

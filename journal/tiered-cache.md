@@ -56,3 +56,28 @@ A fixed target of 2.85 gives 2.93 at load 0.68, and a fixed 1.85 cannot carry th
 relax the target early enough. A floor from the long-run utilization changed nothing (3.26 and 2.66, with and
 without), because utilization is lowest just when a peak begins. Lowering `max_queue_load` from 1.0 to 0.7, with
 which the relaxation scales, gave 2.80 instead of 3.14 and left load 0.55 unchanged.
+
+## Successors, and a regression
+
+Claude Code at 0.30 went from 1.95 in 0.4.0 to 3.14. A bisection on the p99 blamed two commits, wrongly: 19 programs set that
+percentile, and unrelated changes move it by 0.4. The prefill is a steady signal, and had risen from 1.01 to 1.09 times the minimum before both.
+
+The cause was [sessions](session-programs.md). A session's next program inherits its predecessor's engine, and the policy took that as proof
+that it extends the predecessor's context. These traces' successors share only a prefix, as after a rewrite. So finished contexts were never
+released, and displaced live ones from host memory. Placement also took a cold prompt of 170,000 tokens for a cached one.
+
+A successor now extends its predecessor only if its prompt contains the end of an earlier first prompt. Rows add up, except the second and third.
+Runs have four periods and stop at 9,600 s, and the p99 is that of the finished short programs.
+
+| Change | Seeds 3101, 1, 2, 3 | Prefill | Kept |
+|---|---|---|---|
+| None; unfinished programs count, which adds about 0.15 | 3.56, 3.31 | 1.10 to 1.15 | |
+| Only: always release (counted likewise) | 2.24 | 1.01 | |
+| Only: ignore the inherited engine (counted likewise) | 2.22 | 1.12 | |
+| Both, unless the successor extends its predecessor | 2.54, 1.92, 2.06, 2.13 | 1.01 | Yes |
+| Only the longest copies count, because a transfer releases its source's | 2.15, 1.95, 1.92, 1.94 | 1.01 | Yes |
+| Long prefills avoid an engine on which a short turn has just ended, as [with a store](late-calls.md) | 1.79, 1.75, 1.72, 1.94 | 1.01 | Yes |
+| A load beyond the call's slack counts three times instead of twice | 1.79, 1.86, 1.75, 1.89 | 1.01 | No |
+
+Assuming that a paced prefill takes twice its work was worse (2.15 to 2.21, against 2.00 to 2.09). With all four rules, `swing` at 0.55 gave 1.92 against 1.94 (8 engines).
+The published run, seed 3101 to its end, gives 1.80. On `small-cache` at 0.20, seeds 1 to 3 give 3.88, 4.22 and 4.90, against 4.40, 4.59 and 5.36 in 0.4.0.
