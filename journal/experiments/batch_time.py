@@ -17,6 +17,7 @@ import numpy as np
 from plas.bench.simulator.settings import build_default_settings
 from plas.bench.simulator.shard import ShardSimulation
 from plas.bench.workload import scan_workload
+from plas.policy.binding import CallBinder
 from plas.policy.policy import PlasPolicy
 from plas.runtime.garbage_collection import configure_garbage_collector
 
@@ -29,7 +30,7 @@ events_at = {}
 
 
 def observe_policy():
-    enqueue_call, bind_call = PlasPolicy.enqueue_call, PlasPolicy._bind_call
+    enqueue_call, bind_call = PlasPolicy.enqueue_call, CallBinder._bind_call
     release_call = PlasPolicy.release_call
 
     def record_enqueue(policy, call, now):
@@ -62,7 +63,7 @@ def observe_policy():
             interval[kind] += (report.service_us - wasted_us) / 1e6
         release_call(policy, call, engine, report, now)
 
-    PlasPolicy.enqueue_call, PlasPolicy._bind_call = record_enqueue, record_binding
+    PlasPolicy.enqueue_call, CallBinder._bind_call = record_enqueue, record_binding
     PlasPolicy.release_call = record_release
 
 

@@ -1,0 +1,268 @@
+"""Gives each runnable call its priority, and binds it to an engine at once or from the queue."""
+
+import math
+
+import msgspec
+
+from plas.policy.call_queue import CallQueue
+from plas.policy.contexts import (
+    ContextTracker,
+    ProgramState,
+    get_program_state,
+)
+from plas.policy.engines import CANDIDATE_COUNT, EngineLoad, EnginePool, Restriction
+from plas.policy.interface import Dispatcher
+from plas.policy.load_monitor import LoadMonitor
+from plas.policy.placement import Placement
+from plas.policy.priority import (
+    compute_priority,
+)
+from plas.policy.promotion import (
+    DISPATCH_WINDOW_S,
+    PromotionQueue,
+    compute_overdue_wait_s,
+)
+from plas.policy.spare_placement import SparePlacement
+from plas.policy.views import OpenCall, PoolMember
+from plas.protocol.engines import (
+    Finished,
+    ReleaseContext,
+)
+from plas.protocol.priority import (
+    BACKGROUND,
+    BATCH,
+    EXCESS,
+    FOREGROUND,
+    SPARE_CLASSES,
+    WAIT_TIMEOUT_CAUSE,
+    Priority,
+    PriorityClass,
+)
+from plas.protocol.settings import PolicySettings
+
+
+class CallBinder:
+    placement: Placement
+    """The owner sets this, and replaces it when the engines' kind of cache changes."""
+
+    def __init__(
+        self,
+        settings: PolicySettings,
+        dispatcher: Dispatcher,
+        pool: EnginePool,
+        contexts: ContextTracker,
+        promotions: PromotionQueue,
+        queue: CallQueue,
+        monitor: LoadMonitor,
+        spare_placement: SparePlacement,
+    ) -> None:
+        self._settings = settings
+        self._dispatcher = dispatcher
+        self._pool = pool
+        self._contexts = contexts
+        self._promotions = promotions
+        self._queue = queue
+        self._monitor = monitor
+        self._spare_placement = spare_placement
+        self._overdue_wait_s = compute_overdue_wait_s(settings)
+        self._timed_out_call: OpenCall | None = None
+        """A call whose attempt has ended past the threshold. `place_arrival` follows."""
+
+    def place_arrival(self, call: OpenCall, state: ProgramState, now: float) -> bool:
+        """Bind or queue the runnable `call`. Return whether `serve_queues` is due at once."""
+        member, needs_pass = call.member, False
+        is_restart = len(call.record.depends_on) > 1 or not call.parent_tokens
+        if is_restart and state.branches and member.open_call_count == 1:
+            self.release_contexts(member, self._contexts.abandon_contexts(state), call.prompt)
+        is_young = self._monitor.is_young(call, state)
+        if is_young and not state.is_batch:
+            self._monitor.shares.add_young_service(state.tenant, state.tenant.call_us)
+        priority = self._compute_priority(call, state, is_young, now)
+        priority_class = priority.get_class()
+        load = cached = self._contexts.find_cached_engine(call, state)
+        if has_timed_out := call is self._timed_out_call:
+            load = self._timed_out_call = None
+        elif priority_class in SPARE_CLASSES:
+            load = self._spare_placement.place_arrival(call, cached, priority_class)
+        elif cached is None or not self.placement.can_return(call, cached, priority_class):
+            load = None
+            if self.placement.passes_queue(call, priority) or not self._queue.has_calls(
+                priority_class
+            ):
+                load = self.placement.select_engine(call, cached, priority, now)
+            elif self.placement.has_store or self._queue.has_only_restricted_calls(priority_class):
+                # It can be due first, or an engine that the others cannot use can be idle.
+                needs_pass = True
+        if load is not None:
+            self._bind_call(call, load, cached, priority, now)
+            return False
+        key, expires_at = self.placement.compute_queue_key(call, priority, now)
+        if priority_class in SPARE_CLASSES:
+            # A young program goes on while its context is cached, as it would in the foreground.
+            is_cached = cached and priority_class is EXCESS and is_young
+            key = self._spare_placement.compute_queue_key(call, priority_class, now)
+            key = -math.inf if is_cached else key
+        cost_us = self.placement.estimate_backlog_us(call, now)
+        self._queue.add_call(call, priority_class, cost_us, key, is_young, expires_at)
+        if priority_class is BATCH and cached is not None:
+            self._queue.update_restriction(
+                call, self._spare_placement.get_restriction(call, cached)
+            )
+        if has_timed_out:
+            self._queue.require_promotion(call)
+        elif cached is not None and priority_class is BACKGROUND and state.call_count == 1:
+            # Its context would be evicted before it resumes, after displacing others.
+            self.release_contexts(member, [cached], frees_host=False)
+        return needs_pass
+
+    def adopt_call(self, call: OpenCall, state: ProgramState, load: EngineLoad, now: float) -> None:
+        is_young = self._monitor.is_young(call, state)
+        priority_class = self._compute_priority(call, state, is_young, now).get_class()
+        self._contexts.bind_call(call, load, priority_class)
+
+    def serve_queues(self, now: float) -> None:
+        self._serve_promotions(now)
+        self._queue.restore_skipped_calls(now)
+        while (call := self._queue.get_expired_call(now)) is not None:
+            self._requeue_call(call, self._update_priority(call, FOREGROUND, now), now)
+        for priority_class in filter(self._queue.has_calls, PriorityClass):
+            self._serve_queue(priority_class, now)
+
+    def handle_incomplete_attempt(
+        self, call: OpenCall, report: Finished | None, now: float
+    ) -> None:
+        state = get_program_state(call.member)
+        timed_out_from = now - self._settings.promotion_threshold_s
+        if report is not None and report.finish_reason == WAIT_TIMEOUT_CAUSE:
+            # The engine's clock can run at another rate than the shard's.
+            call.wait_started_at = min(call.wait_started_at, timed_out_from)
+        elif call.record.call_id not in call.program.open_calls:
+            return  # A promotion counts even if its call is cancelled before its first token.
+        else:
+            # The program keeps its position in the promotion queue if its promoted call is lost.
+            state.promoted_at = -math.inf
+        if report is None or not report.decode_tokens:
+            state.next_promotion_at = min(state.next_promotion_at, now)
+        if call.wait_started_at <= timed_out_from:
+            self._timed_out_call = call
+
+    def release_contexts(
+        self,
+        member: PoolMember,
+        loads: list[EngineLoad],
+        kept_prompt: bytes = b"",
+        frees_host: bool = True,
+    ) -> None:
+        for load in loads:
+            if load.is_usable:
+                command = ReleaseContext(
+                    load.spec.engine, member.tenant, member.program_id, kept_prompt, frees_host
+                )
+                self._dispatcher.send_command(load.handle, command)
+
+    def _compute_priority(
+        self, call: OpenCall, state: ProgramState, is_young: bool, now: float
+    ) -> Priority:
+        monitor, weight = self._monitor, state.tenant.relative_weight
+        if state.is_batch:
+            return self._spare_placement.build_priority(BATCH, state.tenant)
+        if monitor.shares.is_above_share(state.tenant, is_young):
+            return self._spare_placement.build_priority(EXCESS, state.tenant)
+        target, scale_us = monitor.slowdown_target, monitor.get_scale_us(state)
+        if self.placement.has_store:  # All calls are then ordered by deadline.
+            branch_times, open_us = state.measure_branch(call, now), state.predict_open_service_us()
+            return compute_priority(
+                call, target, scale_us, math.inf, now, weight, branch_times, open_us
+            )
+        return compute_priority(call, target, scale_us, self._overdue_wait_s, now, weight)
+
+    def _update_priority(self, call: OpenCall, queued_class: PriorityClass, now: float) -> Priority:
+        """Return the priority of a queued call. A background call stays out of the foreground."""
+        state = get_program_state(call.member)
+        priority = self._compute_priority(call, state, self._monitor.is_young(call, state), now)
+        if queued_class is BACKGROUND and priority.get_class() is FOREGROUND:
+            return Priority(weight=priority.weight)
+        return priority
+
+    def _serve_promotions(self, now: float) -> None:
+        """Give each engine promoted calls as fast as it serves them in the worst case."""
+        promotions = self._promotions
+        threshold_s = self._settings.promotion_threshold_s
+        self._queue.promote_calls(threshold_s, self._monitor.admission.delays_others, now)
+        free_before = now + DISPATCH_WINDOW_S
+        while promotions and any(load.promotions_end_at < free_before for load in self._pool.loads):
+            call, cost_s = promotions.select_call(now)
+            state = get_program_state(call.member)
+            cached = self._contexts.find_cached_engine(call, state)
+            load = self.placement.select_for_promotion(call, cached, free_before)
+            reserved_s = cost_s / (load.spec.speed * load.fraction)
+            load.promotions_end_at = max(load.promotions_end_at, now) + reserved_s
+            state.promoted_at = now
+            entry = self._queue.remove_call(call)
+            priority = self._update_priority(call, entry.priority_class, now)
+            overdue_in_s = max(call.wait_started_at + self._overdue_wait_s - now, 0.0)
+            priority = msgspec.structs.replace(priority, overdue_in_s=overdue_in_s)
+            # The grant covers a cold prefill, so that the call never waits for another one.
+            self._bind_call(call, load, None, priority, now)
+
+    def _serve_queue(self, priority_class: PriorityClass, now: float) -> None:
+        blocked: set[Restriction] = set()
+        while (() not in blocked or priority_class is BATCH) and (
+            call := self._queue.get_first(priority_class, blocked)
+        ) is not None:
+            priority = self._update_priority(call, priority_class, now)
+            if (new_class := priority.get_class()).value > priority_class.value:
+                # Its siblings have added service, or its tenant has begun to flood.
+                self._requeue_call(call, priority, now)
+                continue
+            state = get_program_state(call.member)
+            cached = self._contexts.find_cached_engine(call, state)
+            if new_class in SPARE_CLASSES:
+                load = self._spare_placement.select_engine(call, cached, new_class)
+            else:
+                load = self.placement.select_engine(call, cached, priority, now)
+            if load is None and new_class is not priority_class and not state.tenant.is_flooding:
+                # Its tenant is within its share again.
+                self._requeue_call(call, priority, now)
+                continue
+            if load is None and new_class is FOREGROUND and self._skip_call(call, priority, now):
+                continue
+            if load is None:
+                restriction = self._spare_placement.get_restriction(call, cached)
+                if not self._queue.update_restriction(call, restriction):
+                    blocked.add(restriction)
+                continue
+            self._queue.remove_call(call)
+            self._bind_call(call, load, cached, priority, now)
+
+    def _requeue_call(self, call: OpenCall, priority: Priority, now: float) -> None:
+        key, expires_at = self.placement.compute_queue_key(call, priority, now)
+        if (priority_class := priority.get_class()) in SPARE_CLASSES:
+            key = call.program.attained_service_us
+        self._queue.move_call(call, priority_class, key, expires_at)
+
+    def _skip_call(self, call: OpenCall, priority: Priority, now: float) -> bool:
+        """Let later calls pass `call` for a moment, unless it needs the cache that they take."""
+        max_count = max(CANDIDATE_COUNT, len(self._pool.loads))
+        if self._queue.count_skipped_calls() >= max_count:
+            return False
+        if can_be_passed := self.placement.can_be_passed(call, priority, now):
+            self._queue.skip_call(call)
+        return can_be_passed
+
+    def _bind_call(
+        self,
+        call: OpenCall,
+        load: EngineLoad,
+        cached: EngineLoad | None,
+        priority: Priority,
+        now: float,
+    ) -> None:
+        costs = self.placement.record_binding(call, load, cached, priority, now)
+        self._contexts.bind_call(
+            call, load, costs.priority_class, costs.deadline_weight, costs.prefill_us
+        )
+        held_tokens = get_program_state(call.member).held_tokens
+        if held_tokens and priority.get_class() is BACKGROUND:
+            priority = msgspec.structs.replace(priority, held_tokens=held_tokens)
+        self._dispatcher.start_attempt(call, load.handle, now, costs.prefill_us, priority)
