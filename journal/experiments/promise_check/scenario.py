@@ -169,7 +169,8 @@ class Scenario:
         await map_bounded(probe_program, recent * (len(cells) == 1), 200)
         for cell in cells:
             for member in (members := fleet.list_nodes("db", cell=cell)):
-                shutil.rmtree(member.name)
+                for path in Path().glob(f"{member.name}*/"):  # An old disk too.
+                    shutil.rmtree(path)
             directory = self.random.choice(members).name
             await fleet.run_command(f"restore backup{cell} --data-dir {directory}")
         fleet.start_nodes(nodes)

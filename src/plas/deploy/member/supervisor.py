@@ -44,6 +44,7 @@ from plas.store.postgres.replication import choose_first_primary
 
 RESTART_DELAY_S = 0.5
 DAMAGE_CHECK_INTERVAL_S = 2.0
+FOREIGN_DATABASE_INTERVAL_S = 10.0
 
 logger = logging.getLogger(__name__)
 
@@ -216,6 +217,13 @@ class MemberSupervisor:
             logger.warning("the data is too damaged to start; waiting for a primary to copy")
             self._context.rewind_marker_path.touch()
 
+    def _has_foreign_database(self) -> bool:
+        """It is never discarded, because it can be the only copy of the data before a restore."""
+        local, primary = self._database.read_directory_status(), self._failover.find_primary()
+        if primary is None or not local.has_data():
+            return False
+        return local.system_id != primary.database.system_id
+
     async def _prepare_data(self) -> None:
         """Return once the directory holds a database, or is empty and a primary can fill it."""
         # Patroni would publish a damaged system ID in etcd, where it stops the peers' Patroni.
@@ -229,6 +237,13 @@ class MemberSupervisor:
                 self._disable_data()
             elif await self._stalls.can_copy_from(primary.name):
                 await self._database.discard(self._failover.needs_fallback())
+        while self._has_foreign_database():
+            logger.error(
+                "%s holds another database than the primary's, such as one from before a restore; "
+                "stop this member and move that directory away, so that it copies the primary's",
+                self._context.state_directory,
+            )
+            await asyncio.sleep(FOREIGN_DATABASE_INTERVAL_S)
         while not (local := self._database.read_directory_status()).has_data():
             peers = self._peers.get_statuses()
             if any(peer.database.state == "primary" for peer in peers):
