@@ -1,6 +1,7 @@
 """What each of two shards sees of one real server."""
 
 import pytest
+from msgspec import msgpack
 
 from plas.engine.host.group import EngineGroup
 from plas.engine.host.hosted_engine import HostedEngine
@@ -11,8 +12,9 @@ from plas.protocol.engines import (
     EngineShare,
     Finished,
     PoolClaim,
-    Previews,
+    PreviewBatches,
     ReturnCalls,
+    Stream,
 )
 from tests.engine.server_harness import Harness, build_dispatch
 
@@ -49,14 +51,33 @@ def hosted(owners):
     return hosted
 
 
+def preview_attempts(hosted, *attempt_ids):
+    items = [(attempt_id, 0, 1, "text", 2) for attempt_id in attempt_ids]
+    hosted.apply_update(lambda now: hosted.engine.report_previews(items, now), 0.0)
+
+
 def test_each_shard_gets_only_the_previews_of_its_attempts(owners, hosted):
     for attempt_id, owner in enumerate(owners):
-        owner.send_commands(build_dispatch(attempt_id))
-    items = [(attempt_id, 0, 1, "text", 2) for attempt_id in range(3)]
-    hosted.apply_update(lambda now: hosted.engine.report_previews(items, now), 0.0)
-    assert [owner.take_reports(Previews) for owner in owners] == [
-        [Previews([item])] for item in items[:2]
-    ]
+        routes = (5, 10 + attempt_id), (6, 20)
+        owner.send_commands(build_dispatch(attempt_id, attempt=3, stream_routes=routes))
+    preview_attempts(hosted, 0, 1, 2)
+    for attempt_id, owner in enumerate(owners):
+        [report] = owner.take_reports(PreviewBatches)
+        assert {peer: msgpack.decode(batch) for peer, batch in report.batches.items()} == {
+            5: [[10 + attempt_id, 3, 0, 1, "text"]],
+            6: [[20, 3, 0, 1, "text"]],
+        }
+        assert msgpack.decode(report.token_counts) == {attempt_id: 2}
+
+
+def test_routes_end_with_their_generation(owners, hosted):
+    owner = owners[0]
+    owner.send_commands(build_dispatch(0, stream_routes=((5, 10),)))
+    owner.group.handle_frame(CommandFrame(0, 1, 2, 0, 0.0, []), 0.0)
+    preview_attempts(hosted, 0)
+    owner.group.handle_frame(CommandFrame(0, 1, 2, 1, 0.0, [Stream(0, 0, ((7, 11),))]), 0.0)
+    preview_attempts(hosted, 0)
+    assert [list(report.batches) for report in owner.take_reports(PreviewBatches)] == [[], [7]]
 
 
 def test_fractions_follow_the_claims_and_each_shard_sees_the_load_of_the_other(owners, hosted):

@@ -2,9 +2,11 @@
 
 import json
 import random
+import re
 from unittest.mock import patch
 
 import pytest
+from msgspec import msgpack
 
 from plas.gateway.compatible.rendering import Renderer
 from plas.protocol import calls
@@ -40,14 +42,18 @@ def draw_deltas(seed):
     return deltas
 
 
+def build_batch(submit, channel, offset, text, attempt=0):
+    previews = [(submit.request_id, attempt, channel, offset, text)]
+    return calls.TextDeltas(0, [msgpack.encode(previews)])
+
+
 def read_stream(scripted, path, body, deltas, is_batched):
     request = scripted.send("POST", path, {"model": "m", "stream": True, **body}, HEADERS)
     submit = scripted.owner.receive(calls.Submit)
     scripted.owner.send(calls.Admitted(submit.request_id, "call", 1, created_unix_s=1))
     for channel, offset, text in deltas:
         if is_batched and offset:
-            items = [(submit.request_id, channel, offset, text)]
-            scripted.owner.send(calls.TextDeltas(0, items))
+            scripted.owner.send(build_batch(submit, channel, offset, text))
         else:
             fields = (offset, text, channel, f"id{channel}", "run")
             scripted.owner.send(calls.TextDelta(submit.request_id, *fields))
@@ -82,6 +88,18 @@ def test_batched_previews_yield_the_same_events(scripted, path, body):
         assert read_stream(scripted, path, body, deltas, is_batched=True) == events
 
 
+def test_previews_of_another_attempt_than_that_of_the_latest_delta_are_dropped(scripted):
+    path = "/v1/chat/completions"
+    request = scripted.send("POST", path, {"model": "m", "stream": True, **BODIES[path]}, HEADERS)
+    submit = scripted.owner.receive(calls.Submit)
+    scripted.owner.send(calls.Admitted(submit.request_id, "call", 1, created_unix_s=1))
+    scripted.owner.send(calls.TextDelta(submit.request_id, 0, "a", TEXT_CHANNEL, attempt=2))
+    for attempt, text in ((1, "x"), (2, "b")):
+        scripted.owner.send(build_batch(submit, TEXT_CHANNEL, 1, text, attempt))
+    scripted.owner.send_call(submit, call_id="call", text="abc")
+    assert re.findall(r"'content': '(\w+)'", str(request.read_remaining_events())) == list("abc")
+
+
 def test_previews_for_a_client_that_does_not_read_count_as_unsent_bytes(scripted):
     path, text, preview_count = "/v1/chat/completions", "x" * 100_000, 300
     request = scripted.send("POST", path, {"model": "m", "stream": True, **BODIES[path]}, HEADERS)
@@ -89,8 +107,7 @@ def test_previews_for_a_client_that_does_not_read_count_as_unsent_bytes(scripted
     scripted.owner.send(calls.Admitted(submit.request_id, "call", 1, created_unix_s=1))
     scripted.owner.send(calls.TextDelta(submit.request_id, 0, text, TEXT_CHANNEL))
     for index in range(1, preview_count):
-        items = [(submit.request_id, TEXT_CHANNEL, index * len(text), text)]
-        scripted.owner.send(calls.TextDeltas(0, items))
+        scripted.owner.send(build_batch(submit, TEXT_CHANNEL, index * len(text), text))
     wait_until(lambda: scripted.gateway.owners.reply_count > preview_count)
     assert scripted.gateway.server.unsent_bytes > preview_count * len(text) // 3
     scripted.owner.send_call(submit, call_id="call", text=text * preview_count)

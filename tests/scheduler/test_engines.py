@@ -12,7 +12,6 @@ from plas.protocol.engines import (
     EngineFailed,
     EngineStatus,
     OutputDelta,
-    Previews,
     Progress,
     ReportFrame,
 )
@@ -135,20 +134,6 @@ def test_dispatch_to_a_server_carries_the_prompt_text(build_harness):
     [dispatch] = harness.host.take_commands(Dispatch)
     first, second = msgspec.msgpack.decode(dispatch.prompt_parts, type=list[calls.PromptPart])
     assert (first.content, first.output.text, second.content) == (b"c0", "zero", b"c1")
-
-
-def test_previews_are_relayed_without_a_commit_and_count_in_a_cancellation(harness):
-    [admitted] = harness.submit("c0", wait=Wait.STREAM)
-    host = harness.host
-    attempt_id = host.commands[-1].attempt_id
-    previews = Previews(
-        [(attempt_id, REASONING_CHANNEL, 2, "hm", 7), (attempt_id + 1, 0, 1, "", 9)]
-    )
-    harness.shard.handle_frame(host.build_frame(previews), harness.now)
-    deltas = calls.TextDeltas(0, [(admitted.request_id, REASONING_CHANNEL, 2, "hm")])
-    messages = harness.shard.take_ready(harness.now, max_in_flight=0).messages
-    assert messages == [(GATEWAY_PEER, deltas)]
-    assert harness.send(calls.CancelCall, "c0")[-1].call.output_tokens == 7
 
 
 @pytest.mark.parametrize("outcome", ["errored", "interrupted", "lost"])

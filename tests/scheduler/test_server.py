@@ -9,7 +9,7 @@ import pytest
 from plas.deploy.policies import create_policy
 from plas.protocol import calls
 from plas.protocol.base import Reply
-from plas.protocol.engines import Previews, ReportFrame, Sampling
+from plas.protocol.engines import PreviewBatches, ReportFrame, Sampling
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits, TenantSettings
 from plas.protocol.usage import GetUsage
@@ -273,7 +273,7 @@ def test_many_previews_pass_only_the_messages_of_other_connections(store):
         server.shards[0].handle_frame = lambda frame, _now: numbers.append(frame.number)
         server.receive_messages(gateway, [build_submit(1)])
         server.receive_messages(host, [ReportFrame(0, "host", 1, 0, 0.0, [])])
-        few_previews = Previews([(1, -1, 1, "a", 2)] * (MIN_PREVIEWS_PER_GATEWAY - 1))
+        few_previews = PreviewBatches(0, MIN_PREVIEWS_PER_GATEWAY - 1, {}, b"")
         server.receive_messages(host, [ReportFrame(0, "host", 1, 1, 0.0, [few_previews])])
         assert not numbers
         server.receive_messages(host, [ReportFrame(0, "host", 1, 2, 0.0, [few_previews] * 2)])

@@ -10,6 +10,7 @@ from copy import copy
 from functools import partial
 from typing import cast
 
+import msgspec
 from msgspec.structs import replace
 
 from plas.gateway.admission_waits import AdmissionWaits
@@ -41,6 +42,8 @@ CLOCK_RESOLUTION_S = 0.002
 COMPRESSION_DELAY_S, COMPRESSION_SHARE = 10.0, 0.25
 """A body is compressed after this time, while bodies fill this share of `buffered_bytes`. At a
 peak, the tenth of the calls that wait so long has most of the bytes."""
+
+_decode_previews = msgspec.msgpack.Decoder(list[calls.RoutedPreview]).decode
 
 
 class Owners:
@@ -127,7 +130,7 @@ class Owners:
         operation.retained_bytes = buffered_bytes if is_volatile else 0
         self.retained_bytes += operation.retained_bytes
         operation.resubmit = resubmit
-        operation.is_admitted = False
+        operation.is_admitted, operation.previewed_attempt = False, None
         operation.map_version = self.slot_maps.current.version
         operation.queue = queue = link.get_queue(request.shard)
         operation.owner_epoch = queue.owner.epoch
@@ -421,13 +424,8 @@ class Owners:
         if operation is None:
             return
         try:
-            if type(reply) is calls.TextDelta and reply.offset:
-                operation.handle_text(reply.channel, reply.offset, reply.text)
-            elif type(reply) is calls.TextDelta:
-                if type(operation.request) is calls.GetCall:
-                    operation.request.has_output = True
-                self._shrink_body(operation, has_output=True)
-                operation.handle_progress(reply)
+            if type(reply) is calls.TextDelta:
+                self._receive_delta(operation, reply)
             elif type(reply) is calls.Admitted:
                 self._confirm_call(operation, reply)
             elif type(reply) is calls.AdmissionPending:
@@ -447,14 +445,26 @@ class Owners:
             # Raising would close the connection, and with it fail every request on it.
             self.fail(operation, convert_exception(error, type(reply).__name__))
 
+    def _receive_delta(self, operation: Operation, delta: calls.TextDelta) -> None:
+        operation.previewed_attempt = delta.attempt
+        if delta.offset:
+            operation.handle_text(delta.channel, delta.offset, delta.text)
+            return
+        if type(operation.request) is calls.GetCall:
+            operation.request.has_output = True
+        self._shrink_body(operation, has_output=True)
+        operation.handle_progress(delta)
+
     def _receive_deltas(self, deltas: calls.TextDeltas) -> None:
         get_operation = self._operations_by_id.get
-        for request_id, channel, offset, text in deltas.items:
-            if (operation := get_operation(request_id)) is not None:
-                try:
-                    operation.handle_text(channel, offset, text)
-                except Exception as error:
-                    self.fail(operation, convert_exception(error, "TextDeltas"))
+        for batch in deltas.batches:
+            for request_id, attempt, channel, offset, text in _decode_previews(batch):
+                operation = get_operation(request_id)
+                if operation is not None and operation.previewed_attempt == attempt:
+                    try:
+                        operation.handle_text(channel, offset, text)
+                    except Exception as error:
+                        self.fail(operation, convert_exception(error, "TextDeltas"))
 
     def _confirm_call(self, operation: Operation, reply: calls.Admitted) -> None:
         operation.unconfirmed_since = None

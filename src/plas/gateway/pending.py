@@ -29,6 +29,7 @@ class Operation(ABC):
         "map_version",
         "model_usage",
         "owner_epoch",
+        "previewed_attempt",
         "queue",
         "request",
         "resubmit",
@@ -62,6 +63,8 @@ class Operation(ABC):
     """None without API keys, since a client can then name any tenant."""
     model_usage: "Usage | None"
     """Set from the call's admission on, in a fleet with several models."""
+    previewed_attempt: int | None
+    """The `attempt` of its latest `TextDelta`."""
     connection: Connection | None
     unconfirmed_since: float | None
     """None while the current owner is known to hold the request."""

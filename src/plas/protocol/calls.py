@@ -393,13 +393,23 @@ class TextDelta(Reply):
     """This field and the following ones are those of `OutputDelta`."""
     tool_call_id: str = ""
     tool_name: str = ""
+    attempt: int = 0
+    """The `Dispatch.attempt` that has produced it."""
+
+
+RoutedPreview = tuple[int, int, int, int, str]
+"""The `request_id`, `attempt`, `channel`, `offset` and `text` of a `TextDelta`."""
 
 
 class TextDeltas(Reply):
-    """The previews of many requests, none with the offset 0. Its own `request_id` is 0."""
+    """The previews of many requests, none with the offset 0. Its own `request_id` is 0.
 
-    items: list[tuple[int, int, int, str]]
-    """The `request_id`, `channel`, `offset` and `text` of each `TextDelta`."""
+    The owner has not read them. A preview counts only if the latest `TextDelta` of its request had
+    the same `attempt`, because the host of a replaced attempt can still send some.
+    """
+
+    batches: list[bytes]
+    """Each is a msgpack array of `RoutedPreview`."""
 
 
 class Results(Reply):

@@ -108,6 +108,10 @@ class Command(Message):
     engine: int
 
 
+StreamRoute = tuple[int, int]
+"""The owner's number of a gateway's connection, and the ID of the request that gets previews."""
+
+
 class Dispatch(Command):
     attempt_id: int
     """Unique in the shard, across epochs. Two shards have the same one only by chance."""
@@ -146,6 +150,8 @@ class Dispatch(Command):
     """For a real server, the part of the prompt that its tiers can hold."""
     base_attempt_id: int = 0
     """An earlier attempt of the program on this host and in this generation, or 0."""
+    stream_routes: tuple[StreamRoute, ...] = ()
+    """They are valid until the next `Stream` or the end of the generation."""
 
 
 class Grant(Command):
@@ -164,6 +170,7 @@ class Stream(Command):
     """Report this attempt's output as it is generated."""
 
     attempt_id: int
+    stream_routes: tuple[StreamRoute, ...] = ()
 
 
 class Abort(Command):
@@ -301,6 +308,17 @@ class Previews(Message):
     """Each item extends a channel that a `Progress` has started. Its work is in the next one."""
 
     items: list[Preview]
+
+
+class PreviewBatches(Message):
+    """The form in which a host sends an engine's `Previews`."""
+
+    engine: int
+    preview_count: int
+    batches: dict[int, bytes]
+    """An element of `TextDeltas.batches` for each connection that a `StreamRoute` names."""
+    token_counts: bytes
+    """A msgpack map with the `Progress.output_tokens` of each attempt's latest preview."""
 
 
 CONTEXT_OVERFLOW_PREFIX = "context_limit_exceeded: "
@@ -507,13 +525,21 @@ EngineCommand = (
     | OfferContext
     | LoadContext
 )
-EngineReport = Progress | Previews | Finished | EngineStatus | ContextOffered | PromptCounted
+_ForwardedReport = Progress | Finished | EngineStatus | ContextOffered | PromptCounted
+EngineReport = _ForwardedReport | Previews
 AttachmentCommand = AttachEngine | DetachEngine
 HostCommand = (
     EngineCommand | AttachmentCommand | Acknowledge | Drained | Poll | CountPrompt | DropPrompts
 )
 HostReport = (
-    EngineReport | EngineJoined | EngineShare | EngineDraining | EngineFailed | Snapshot | Polled
+    _ForwardedReport
+    | PreviewBatches
+    | EngineJoined
+    | EngineShare
+    | EngineDraining
+    | EngineFailed
+    | Snapshot
+    | Polled
 )
 
 

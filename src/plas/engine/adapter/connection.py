@@ -134,6 +134,8 @@ class Connection:
         """From now on, only calls of `read` deliver a slow response before its connection ends."""
         if not self.is_closed:
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, POLLED_LOW_WATER_BYTES)
+            # Acknowledge with the next token, which needs that anyway, and not also in each read.
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
 
     def read(self) -> None:
         """Handle what has arrived, if anything."""

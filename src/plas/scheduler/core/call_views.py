@@ -5,10 +5,12 @@ from plas.protocol.engines import SERVER_QUEUE_CAUSE, Finished
 from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
 from plas.scheduler.state.entities import CallPhase, OpenCall
 from plas.scheduler.state.records import get_client_id
+from plas.scheduler.state.streams import count_previewed_tokens
 
 
 def describe_open_call(call: OpenCall, now: float) -> Call:
     """Return the state of `call`, with its current phase counted until `now`."""
+    count_previewed_tokens(call)
     record, attempt, timing = call.record, call.attempt, _build_timing(call, now)
     if call.phase is CallPhase.BOUND:
         timing.engine_s = call.measure_phase_s(now)

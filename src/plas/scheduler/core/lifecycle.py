@@ -48,6 +48,7 @@ from plas.scheduler.state.retries import (
     is_recovery,
     record_failure,
 )
+from plas.scheduler.state.streams import count_previewed_tokens
 from plas.scheduler.state.trace_records import build_call_trace
 
 MAX_AVOIDED_ENGINES = 4
@@ -168,6 +169,8 @@ class Lifecycle:
     ) -> None:
         """Settle the attempt, then finalize its call or retry it from its checkpoint."""
         call, member, pool = attempt.call, attempt.member, self._pools[attempt.member.model]
+        if call is not None and (report is None or report.outcome != "completed"):
+            count_previewed_tokens(call)
         _close_attempt(pool, attempt, charge_us, report, now)
         if call is not None:
             pool.runnable_calls.isolated_calls.pop(call, None)

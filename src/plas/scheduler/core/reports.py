@@ -20,7 +20,7 @@ from plas.protocol.engines import (
     HostReport,
     OutputDelta,
     Polled,
-    Previews,
+    PreviewBatches,
     Progress,
     PromptCounted,
     Snapshot,
@@ -61,8 +61,10 @@ class ReportHandler:
     def handle_reports(self, link: HostLink, reports: Iterable[HostReport], now: float) -> None:
         shares: dict[EngineHandle, EngineShare] = {}
         for report in reports:
-            if type(report) is Previews:
-                self._waiters.relay_previews(link.attempts, report.items, now)
+            if type(report) is PreviewBatches:
+                self._waiters.relay_previews(report.batches)
+                if (engine := link.engines.get(report.engine)) is not None:
+                    engine.previewed_token_counts = report.token_counts
             elif type(report) is EngineStatus:
                 engine = link.engines.get(report.engine)
                 if engine is not None and engine.is_enrolled and not engine.is_draining:
@@ -154,7 +156,7 @@ class ReportHandler:
                 delta = OutputDelta(TEXT_CHANNEL, offset, new_text)
                 self._waiters.send_preview(call, progress.attempt_id, delta)
         for delta in progress.deltas or ():
-            self._waiters.send_preview(call, progress.attempt_id, delta)
+            self._waiters.send_preview(call, progress.attempt_id, delta, is_repeatable=True)
         if new_text or has_new_tokens:
             call.wait_started_at = now - progress.waited_s
         if progress.needs_grant:

@@ -17,12 +17,12 @@ from plas.protocol.calls import (
     TextDelta,
     Wait,
 )
-from plas.protocol.engines import TEXT_CHANNEL, OutputDelta, Preview
+from plas.protocol.engines import TEXT_CHANNEL, OutputDelta
 from plas.protocol.moves import Redirect
 from plas.scheduler.core.call_views import describe_open_call
 from plas.scheduler.state.abandoned import AbandonedCalls, Abandonment
 from plas.scheduler.state.commits import CommitQueue
-from plas.scheduler.state.entities import Attempt, OpenCall, Program, Waiter
+from plas.scheduler.state.entities import OpenCall, Program, Waiter
 from plas.scheduler.state.history import measure_result
 from plas.scheduler.state.records import get_client_id
 
@@ -72,7 +72,7 @@ class Waiters:
             waiter.commit_number = commits.transaction.number
             call.streams += (waiter,)
             if record.text:
-                self._send_delta(waiter, OutputDelta(TEXT_CHANNEL, 0, record.text))
+                self._send_delta(call, waiter, OutputDelta(TEXT_CHANNEL, 0, record.text))
 
     def add_poll(self, call: OpenCall, waiter: Waiter) -> None:
         """Hold a request for the state of a running call until its engine has reported."""
@@ -100,25 +100,21 @@ class Waiters:
             program.result_waiters = {}
         program.result_waiters.setdefault(after_sequence, {})[waiter] = None
 
-    def send_preview(self, call: OpenCall, attempt_id: int, delta: OutputDelta) -> None:
-        for waiter in call.streams:
-            waiter.previewed_id = attempt_id
-            self._send_delta(waiter, delta)
-
-    def relay_previews(
-        self, attempts: dict[int, Attempt], previews: list[Preview], now: float
+    def send_preview(
+        self, call: OpenCall, attempt_id: int, delta: OutputDelta, is_repeatable: bool = False
     ) -> None:
-        """This loop runs nine times a second for every stream."""
-        items_by_peer, completed_number = self._commits.previews, self._commits.completed_number
-        for attempt_id, channel, offset, text, output_tokens in previews:
-            if (attempt := attempts.get(attempt_id)) is None or (call := attempt.call) is None:
-                continue
-            call.record.output_tokens, call.wait_started_at = output_tokens, now
-            for waiter in call.streams:
-                if waiter.commit_number <= completed_number:
-                    items_by_peer[waiter.peer].append((waiter.request_id, channel, offset, text))
-                else:
-                    self._send_delta(waiter, OutputDelta(channel, offset, text))
+        """`is_repeatable` means that the `Stream` command of a new stream makes the host repeat it.
+
+        Such a delta does not wait for that command's commit, or the host's batches could pass it.
+        """
+        for waiter in call.streams:
+            if not (is_repeatable and waiter.commit_number > self._commits.completed_number):
+                self._send_delta(call, waiter, delta)
+                waiter.previewed_id = attempt_id
+
+    def relay_previews(self, batches_by_peer: dict[int, bytes]) -> None:
+        for peer, batch in batches_by_peer.items():
+            self._commits.previews[peer].append(batch)
 
     def fail_streams(self, streams: list[Waiter], now: float) -> None:
         """End `streams`, whose previews the result of their call would contradict."""
@@ -220,7 +216,7 @@ class Waiters:
                 target.attempt.record.is_server_stream = False
         return target.program
 
-    def _send_delta(self, waiter: Waiter, delta: OutputDelta) -> None:
+    def _send_delta(self, call: OpenCall, waiter: Waiter, delta: OutputDelta) -> None:
         reply = TextDelta(
             waiter.request_id,
             delta.offset,
@@ -228,6 +224,7 @@ class Waiters:
             delta.channel,
             delta.tool_call_id,
             delta.tool_name,
+            call.record.attempt_count,
         )
         self._commits.add_preview(waiter, reply)
 

@@ -33,6 +33,7 @@ from plas.scheduler.state.entities import Attempt, CallPhase, EngineHandle, Open
 from plas.scheduler.state.host_prompts import HostPrompts
 from plas.scheduler.state.hosts import HostLinks
 from plas.scheduler.state.records import AttemptRecord, UnreportedAttempt
+from plas.scheduler.state.streams import list_stream_routes
 from plas.scheduler.state.usage import PoolUsage
 
 # Siblings hear of the program's total once it has grown by this factor. An update per report would
@@ -144,6 +145,7 @@ class Attempts:
             model_name=record.model_name,
             variant=record.variant,
             stored=stored,
+            stream_routes=list_stream_routes(call) if call.streams else (),
         )
         if engine.spec.host_tier is not None and not engine.spec.is_server:
             dispatch.transfer_tokens = self.transfers.request_context(call, engine, attempt_id)
@@ -163,8 +165,8 @@ class Attempts:
     def start_streaming(self, call: OpenCall) -> None:
         call.is_streaming = True
         if call.attempt is not None:
-            record = call.attempt.record
-            self.command_attempt(call.attempt, Stream(record.engine, record.attempt_id))
+            record, routes = call.attempt.record, list_stream_routes(call)
+            self.command_attempt(call.attempt, Stream(record.engine, record.attempt_id, routes))
 
     def record_work(self, attempt: Attempt, work: Work) -> None:
         """Add what `work` reports beyond the attempt's earlier reports to the program's totals."""

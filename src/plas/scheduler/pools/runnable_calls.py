@@ -25,6 +25,7 @@ from plas.scheduler.state.retries import (
     needs_isolation,
     record_loss,
 )
+from plas.scheduler.state.streams import count_previewed_tokens
 
 DEFERRAL_TICKS = 20
 """Outlasts the interval between a resize's requests for an export, but not its coordinator."""
@@ -119,6 +120,7 @@ class RunnableCalls:
         self.isolated_calls.pop(call, None)
         self.suspended_calls.pop(call, None)
         if attempt is not None:
+            count_previewed_tokens(call)
             attempt.call = call.attempt = None
             self._attempts.abort_attempt(attempt)
         elif call.phase is CallPhase.QUEUED:

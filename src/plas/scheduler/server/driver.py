@@ -12,7 +12,7 @@ from plas.policy.interface import PolicyFactory
 from plas.protocol import rpc
 from plas.protocol.balancing import LoadReport
 from plas.protocol.calls import Error, Request, Submit, SupplyPrompt, Unsubscribe
-from plas.protocol.engines import Hello, Previews, ReportFrame
+from plas.protocol.engines import Hello, PreviewBatches, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMap
 from plas.protocol.statistics import GetStats, ShardStats
@@ -69,7 +69,7 @@ logger = logging.getLogger(__name__)
 
 def _count_previews(message: ToScheduler) -> int:
     reports = message.reports if type(message) is ReportFrame else ()
-    return sum([len(report.items) for report in reports if type(report) is Previews])
+    return sum([report.preview_count for report in reports if type(report) is PreviewBatches])
 
 
 class SchedulerServer:

@@ -127,9 +127,11 @@ class CommitQueue:
         self.trace_sink: list[TraceRecord] | None = None
         """Receives the `trace_records` of each commit. Without it, none are built."""
         self._messages: Messages = []
-        self.previews: defaultdict[int, list[tuple[int, int, int, str]]] = defaultdict(list)
-        """By peer, the `TextDeltas.items` that follow `_messages`. Their waiters have no reply that
-        waits for a commit. The previews of many frames thus share one message."""
+        self._first_preview_index = 0
+        """In `_messages`, it follows the replies of all completed transactions."""
+        self.previews: defaultdict[int, list[bytes]] = defaultdict(list)
+        """By peer, the `TextDeltas.batches` that follow `_messages`. The previews of many frames
+        thus share one message."""
         self.in_flight: deque[Transaction] = deque()
         """The transactions whose batches the store is committing, oldest first."""
         self.reads = ReadQueue()
@@ -241,14 +243,20 @@ class CommitQueue:
         self.reads.gather_values(*owner, reads, send_reply, on_loss)
 
     def add_preview(self, waiter: Waiter, delta: TextDelta) -> None:
-        """A preview waits only to stay behind an earlier reply to `waiter`."""
-        if waiter.commit_number <= self.completed_number:
-            if items := self.previews.pop(waiter.peer, None):
-                self._messages.append((waiter.peer, TextDeltas(0, items)))
-            self._messages.append((waiter.peer, delta))
-        else:
+        """A preview waits only to stay behind an earlier reply to `waiter`.
+
+        A stream's first one passes those of other streams, which take a gateway milliseconds.
+        """
+        if waiter.commit_number > self.completed_number:
             waiter.commit_number = self.transaction.number
             self.transaction.replies.append((waiter.peer, delta))
+        elif waiter.previewed_id is None:
+            self._messages.insert(self._first_preview_index, (waiter.peer, delta))
+            self._first_preview_index += 1
+        else:
+            if batches := self.previews.pop(waiter.peer, None):
+                self._messages.append((waiter.peer, TextDeltas(0, batches)))
+            self._messages.append((waiter.peer, delta))
 
     def add_frame(self, peer: int, frame: CommandFrame, commit_number: int = 0) -> None:
         """Send `frame`. If it has commands, `commit_number` is that of their transaction."""
@@ -260,18 +268,19 @@ class CommitQueue:
         self.completed_number = transaction.number
         self._close_previews()
         self._messages += transaction.replies
+        self._first_preview_index = len(self._messages)
         if self.trace_sink is not None:
             self.trace_sink += transaction.trace_records
 
     def take_messages(self) -> Messages:
         self._close_previews()
-        messages, self._messages = self._messages, []
+        messages, self._messages, self._first_preview_index = self._messages, [], 0
         return messages
 
     def _close_previews(self) -> None:
         if self.previews:
             self._messages += [
-                (peer, TextDeltas(0, items)) for peer, items in self.previews.items()
+                (peer, TextDeltas(0, batches)) for peer, batches in self.previews.items()
             ]
             self.previews.clear()
 

@@ -3,7 +3,24 @@
 Another request starts from the beginning, and repeats that output only if it is deterministic.
 """
 
-from plas.scheduler.state.entities import Attempt, Waiter
+import msgspec
+
+from plas.protocol.engines import StreamRoute
+from plas.scheduler.state.entities import Attempt, OpenCall, Waiter
+
+_decode_token_counts = msgspec.msgpack.Decoder(dict[int, int]).decode
+
+
+def list_stream_routes(call: OpenCall) -> tuple[StreamRoute, ...]:
+    return tuple([(waiter.peer, waiter.request_id) for waiter in call.streams])
+
+
+def count_previewed_tokens(call: OpenCall) -> None:
+    """Update `CallRecord.output_tokens`. Call this before it is shown, or loses its attempt."""
+    attempt, record = call.attempt, call.record
+    if attempt and attempt.engine and (encoded_counts := attempt.engine.previewed_token_counts):
+        token_count = _decode_token_counts(encoded_counts).get(attempt.record.attempt_id, 0)
+        record.output_tokens = max(record.output_tokens, token_count)
 
 
 def list_started_streams(attempt: Attempt) -> list[Waiter]:
