@@ -1,5 +1,7 @@
 """What each of two shards sees of one real server."""
 
+from collections import defaultdict
+
 import pytest
 from msgspec import msgpack
 
@@ -13,6 +15,7 @@ from plas.protocol.engines import (
     Finished,
     PoolClaim,
     PreviewBatches,
+    Previews,
     ReturnCalls,
     Stream,
 )
@@ -51,32 +54,37 @@ def hosted(owners):
     return hosted
 
 
-def preview_attempts(hosted, *attempt_ids):
-    items = [(attempt_id, 0, 1, "text", 2) for attempt_id in attempt_ids]
-    hosted.apply_update(lambda now: hosted.engine.report_previews(items, now), 0.0)
+def preview_attempts(hosted, *commands):
+    """Preview each command's attempt on the routes that its group has given to the engine."""
+    previews = Previews(defaultdict(list), {})
+    for command in commands:
+        previews.token_counts[command.attempt_id] = 2
+        for number, request_id in command.stream_routes:
+            previews.items_by_connection[number].append((request_id, 1, 0, 1, "text"))
+    hosted.apply_update(lambda now: hosted.engine.report_previews(previews, now), 0.0)
 
 
 def test_each_shard_gets_only_the_previews_of_its_attempts(owners, hosted):
-    for attempt_id, owner in enumerate(owners):
-        routes = (5, 10 + attempt_id), (6, 20)
-        owner.send_commands(build_dispatch(attempt_id, attempt=3, stream_routes=routes))
-    preview_attempts(hosted, 0, 1, 2)
-    for attempt_id, owner in enumerate(owners):
-        [report] = owner.take_reports(PreviewBatches)
-        assert {peer: msgpack.decode(batch) for peer, batch in report.batches.items()} == {
-            5: [[10 + attempt_id, 3, 0, 1, "text"]],
-            6: [[20, 3, 0, 1, "text"]],
-        }
-        assert msgpack.decode(report.token_counts) == {attempt_id: 2}
+    dispatches = [build_dispatch(index, stream_routes=((5, 10 + index),)) for index in range(2)]
+    for owner, dispatch in zip(owners, dispatches, strict=True):
+        owner.send_commands(dispatch)
+    preview_attempts(hosted, *dispatches)
+    preview_attempts(hosted, dispatches[0])
+    reports = [owner.take_reports(PreviewBatches) for owner in owners]
+    assert list(map(len, reports)) == [2, 1]
+    for index, (report, *_) in enumerate(reports):
+        assert report.batches == {5: msgpack.encode([(10 + index, 1, 0, 1, "text")])}
+        assert msgpack.decode(report.token_counts)[index] == 2
 
 
 def test_routes_end_with_their_generation(owners, hosted):
     owner = owners[0]
-    owner.send_commands(build_dispatch(0, stream_routes=((5, 10),)))
+    owner.send_commands(dispatch := build_dispatch(0, stream_routes=((5, 10),)))
     owner.group.handle_frame(CommandFrame(0, 1, 2, 0, 0.0, []), 0.0)
-    preview_attempts(hosted, 0)
-    owner.group.handle_frame(CommandFrame(0, 1, 2, 1, 0.0, [Stream(0, 0, ((7, 11),))]), 0.0)
-    preview_attempts(hosted, 0)
+    preview_attempts(hosted, dispatch)
+    stream = Stream(0, 0, ((7, 11),))
+    owner.group.handle_frame(CommandFrame(0, 1, 2, 1, 0.0, [stream]), 0.0)
+    preview_attempts(hosted, stream)
     assert [list(report.batches) for report in owner.take_reports(PreviewBatches)] == [[], [7]]
 
 

@@ -38,6 +38,7 @@ def build_dispatch(attempt_id: int, **fields: Any) -> Dispatch:
         ceiling_us=LARGE_CEILING_US,
         waited_s=0.0,
         is_streaming=True,
+        stream_routes=((1, attempt_id),) if fields.get("is_streaming", True) else (),
     )
     return msgspec.structs.replace(dispatch, **fields)
 

@@ -100,6 +100,7 @@ class StreamReader:
         self.request = engine.requests.by_attempt[0]
         self.poller, self.is_polled = StreamPoller(engine), is_polled
         self.socket = Mock(connect_ex=lambda _: 0, sendmsg=lambda buffers: len(buffers[0]))
+        self.socket.fileno.return_value = 3
         self.response = asyncio.Future(loop=Mock())
         loop = Mock(create_future=lambda: self.response)
         with (
@@ -114,10 +115,11 @@ class StreamReader:
     def read(self, data, is_wakeup=False):
         """Return whether the response has ended."""
         self.harness.now += 0.1
-        self.socket.recv.side_effect = [data, BlockingIOError()]
+        self.socket.recv.side_effect = [data, BlockingIOError(), BlockingIOError()]
         if is_wakeup or not self.poller.streams:
             self.connection.read()
-        self.poller.read_streams(self.harness.now)
+        with patch("os.read", lambda _descriptor, size: self.socket.recv(size)):
+            self.poller.read_streams(self.harness.now)
         has_output = self.request.attempt.output.completion.has_output
         if self.is_polled and has_output and not self.poller.streams:
             self.poller.add_stream(0, self.connection)
@@ -126,12 +128,20 @@ class StreamReader:
     def read_events(self, events):
         self.read(frame_chunks(events))
 
+    def list_previews(self):
+        """Return the offset, the text and the token count of each."""
+        return [
+            (*item[3:], report.token_counts[0])
+            for report in self.harness.list_reports(Previews)
+            for item in report.items_by_connection[1]
+        ]
+
     def assemble_previews(self):
         texts = defaultdict(str)
         for report in self.engine.reports:
             deltas = report.deltas or () if isinstance(report, Progress) else ()
             if isinstance(report, Previews):
-                deltas = [OutputDelta(*item[1:4]) for item in report.items]
+                deltas = [OutputDelta(*item[2:]) for item in report.items_by_connection[1]]
             for delta in deltas:
                 assert delta.offset == len(texts[delta.channel])
                 texts[delta.channel] += delta.text
@@ -196,8 +206,7 @@ def test_run_is_one_preview_and_a_cancellation_counts_its_tokens(field, null_fie
     ]
     reader.read_events(events[:2])
     reader.read_events(events[2:])
-    [previews] = reader.harness.list_reports(Previews)
-    assert [item[2:] for item in previews.items] == [(2, "cde", 5)]
+    assert reader.list_previews() == [(2, "cde", 5)]
     reader.engine.handle_command(Abort(0, 0), reader.harness.now)
     assert reader.harness.get_result(0).decode_tokens == 5
 
@@ -208,7 +217,7 @@ def test_run_is_previewed_only_once_a_client_reads_it():
     reader.read_events(events[:1])
     reader.read_events(events[1:2])
     assert not reader.assemble_previews()
-    reader.engine.handle_command(Stream(0, 0), reader.harness.now)
+    reader.engine.handle_command(Stream(0, 0, ((1, 0),)), reader.harness.now)
     reader.read_events(events[2:])
     assert reader.assemble_previews() == {TEXT_CHANNEL: "abc"}
 
@@ -218,8 +227,7 @@ def test_run_continues_through_chunks_of_several_events():
     events = [build_event({"content": token}, count) for count, token in enumerate("abcdef", 1)]
     reader.read_events([b"".join(events[:2])])
     reader.read_events([b"".join(events[2:5]), events[5]])
-    [previews] = reader.harness.list_reports(Previews)
-    assert [item[2:] for item in previews.items] == [(2, "cdef", 6)]
+    assert reader.list_previews() == [(2, "cdef", 6)]
 
 
 def test_run_continues_when_the_creation_time_changes_again():
@@ -227,8 +235,7 @@ def test_run_continues_when_the_creation_time_changes_again():
     events = [build_event({"content": "a"}, count, created=count) for count in range(1, 13)]
     reader.read_events(events[:2])
     reader.read_events(events[2:])
-    [previews] = reader.harness.list_reports(Previews)
-    assert [item[2:] for item in previews.items] == [(2, "a" * 10, 12)]
+    assert reader.list_previews() == [(2, "a" * 10, 12)]
 
 
 @pytest.mark.parametrize("first_created", [1, 2])
@@ -256,7 +263,7 @@ def test_read_that_ends_inside_the_size_of_a_chunk_starts_no_run(is_wakeup):
     data = frame_chunks(events[2:])
     reader.read(data[:1], is_wakeup)
     reader.read(data[1:])
-    assert len(reader.harness.list_reports(Previews)) == 1
+    assert len(reader.list_previews()) == 1
     assert reader.assemble_previews() == {TEXT_CHANNEL: "abcd"}
 
 
@@ -268,3 +275,42 @@ def test_removed_stream_delivers_its_unread_tokens():
     reader.poller.remove_stream(0)
     reader.engine.handle_command(Abort(0, 0), reader.harness.now)
     assert reader.harness.get_result(0).decode_tokens == 3
+
+
+def test_run_keeps_more_text_than_its_record_holds():
+    reader = StreamReader()
+    tokens = [f"{index}\né" * 9 for index in range(400)]
+    events = [build_event({"content": token}, count) for count, token in enumerate(tokens, 1)]
+    for piece in split_sequence(events, [1, *range(3, 300, 7)]):
+        reader.read_events(piece)
+    assert len(reader.list_previews()) == 44
+    reader.engine.complete_request(0, reader.harness.now)
+    assert reader.harness.get_result(0).text == "".join(tokens)
+
+
+def test_call_with_several_streams_reports_progress_that_its_shard_copies():
+    reader = StreamReader()
+    events = [build_event({"content": token}, count) for count, token in enumerate("abc", 1)]
+    reader.read_events(events[:1])
+    reader.read_events(events[1:2])
+    reader.engine.reports.clear()
+    reader.engine.handle_command(Stream(0, 0, ((1, 0), (2, 0))), reader.harness.now)
+    reader.read_events(events[2:])
+    assert not reader.list_previews() and reader.assemble_previews() == {TEXT_CHANNEL: "abc"}
+
+
+def test_descriptor_of_a_closed_connection_is_not_read():
+    reader = StreamReader()
+    for count in (1, 2):
+        reader.read_events([build_event({"content": "a"}, count)])
+    reader.connection.close()
+    with patch("os.read") as read_descriptor:
+        reader.poller.read_streams(reader.harness.now)
+    read_descriptor.assert_not_called()
+
+
+def test_error_of_a_read_fails_the_request():
+    reader = StreamReader()
+    reader.read_events([build_event({"content": "a"}, 1)])
+    with pytest.raises(ConnectionError, match="closed the connection"):
+        reader.read(ConnectionResetError())

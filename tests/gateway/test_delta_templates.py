@@ -97,7 +97,7 @@ def test_previews_of_another_attempt_than_that_of_the_latest_delta_are_dropped(s
     for attempt, text in ((1, "x"), (2, "b")):
         scripted.owner.send(build_batch(submit, TEXT_CHANNEL, 1, text, attempt))
     scripted.owner.send_call(submit, call_id="call", text="abc")
-    assert re.findall(r"'content': '(\w+)'", str(request.read_remaining_events())) == list("abc")
+    assert re.findall(r'"content":"(\w+)"', str(request.read_remaining_events())) == list("abc")
 
 
 def test_previews_for_a_client_that_does_not_read_count_as_unsent_bytes(scripted):

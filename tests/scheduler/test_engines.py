@@ -155,7 +155,7 @@ def test_reasoning_is_streamed_without_a_commit_and_stored_with_the_result(harne
     frame = ReportFrame(0, "host", host.generation, host.sent_count, 0.0, [progress])
     host.sent_count += 1
     harness.shard.handle_frame(frame, harness.now)
-    delta = calls.TextDelta(admitted.request_id, 0, "hm", REASONING_CHANNEL)
+    delta = calls.TextDelta(admitted.request_id, 0, "hm", REASONING_CHANNEL, attempt=1)
     assert harness.shard.take_ready(harness.now, max_in_flight=0).messages == [
         (GATEWAY_PEER, delta)
     ]

@@ -29,7 +29,7 @@ from plas.gateway.sessions import apply_session, forward_request, hide_stored_id
 from plas.gateway.timers import TimerWheel
 from plas.protocol import calls
 from plas.protocol.calls import AnyReply, Request, Submit, Wait
-from plas.protocol.engines import CommandFrame
+from plas.protocol.engines import CommandFrame, RoutedPreview
 from plas.protocol.moves import Move, MoveNeeded, MoveOutcome, Redirect
 from plas.protocol.routing import SESSION_SEPARATOR, split_program_key
 from plas.protocol.slots import ShardAddress, SlotMap, SlotMapCache
@@ -43,7 +43,7 @@ COMPRESSION_DELAY_S, COMPRESSION_SHARE = 10.0, 0.25
 """A body is compressed after this time, while bodies fill this share of `buffered_bytes`. At a
 peak, the tenth of the calls that wait so long has most of the bytes."""
 
-_decode_previews = msgspec.msgpack.Decoder(list[calls.RoutedPreview]).decode
+_decode_previews = msgspec.msgpack.Decoder(list[RoutedPreview]).decode
 
 
 class Owners:

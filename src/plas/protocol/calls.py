@@ -397,10 +397,6 @@ class TextDelta(Reply):
     """The `Dispatch.attempt` that has produced it."""
 
 
-RoutedPreview = tuple[int, int, int, int, str]
-"""The `request_id`, `attempt`, `channel`, `offset` and `text` of a `TextDelta`."""
-
-
 class TextDeltas(Reply):
     """The previews of many requests, none with the offset 0. Its own `request_id` is 0.
 

@@ -300,14 +300,17 @@ class Progress(Work):
     """An estimate for the open request of a real server, which reports it only at the end."""
 
 
-Preview = tuple[int, int, int, str, int]
-"""An attempt ID, the first three fields of an `OutputDelta`, and `Progress.output_tokens`."""
+RoutedPreview = tuple[int, int, int, int, str]
+"""The `request_id`, `attempt`, `channel`, `offset` and `text` of a `TextDelta`."""
 
 
-class Previews(Message):
+class Previews(msgspec.Struct, gc=False):
     """Each item extends a channel that a `Progress` has started. Its work is in the next one."""
 
-    items: list[Preview]
+    items_by_connection: dict[int, list[RoutedPreview]]
+    """By the first field of a `StreamRoute`."""
+    token_counts: dict[int, int]
+    """The `Progress.output_tokens` of all the engine's streams, by attempt ID."""
 
 
 class PreviewBatches(Message):
@@ -318,7 +321,7 @@ class PreviewBatches(Message):
     batches: dict[int, bytes]
     """An element of `TextDeltas.batches` for each connection that a `StreamRoute` names."""
     token_counts: bytes
-    """A msgpack map with the `Progress.output_tokens` of each attempt's latest preview."""
+    """As msgpack, which the owner decodes only if a call ends early."""
 
 
 CONTEXT_OVERFLOW_PREFIX = "context_limit_exceeded: "

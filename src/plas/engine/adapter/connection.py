@@ -98,7 +98,7 @@ class Connection:
         self.last_chunk = b""
         """The HTTP chunk with which the parsed input ends, if it ends with a whole one."""
         self.run: Run | None = None
-        """A poller keeps the run of `last_chunk` here, until `parse` replaces that chunk."""
+        """While it is open, its poller reads the descriptor."""
         self._pieces: list[bytes] = []
         self.on_body = self._pieces.append  # The parser calls this without a Python frame.
         self._parser = httptools.HttpResponseParser(self)
@@ -127,15 +127,17 @@ class Connection:
             self._request = request
             self._send_encrypted(self._tls, b"")
         if not (self._is_established or self.is_closed):
-            self._connect_timer = self._loop.call_at(connect_deadline, self._fail, TimeoutError())
+            self._connect_timer = self._loop.call_at(connect_deadline, self.fail, TimeoutError())
         return response
 
     def start_polling(self) -> None:
         """From now on, only calls of `read` deliver a slow response before its connection ends."""
         if not self.is_closed:
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, POLLED_LOW_WATER_BYTES)
-            # Acknowledge with the next token, which needs that anyway, and not also in each read.
-            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
+
+    def get_descriptor(self) -> int:
+        """Return -1 if only `receive` can read the input."""
+        return self._socket.fileno() if self._tls is None else -1
 
     def read(self) -> None:
         """Handle what has arrived, if anything."""
@@ -156,17 +158,18 @@ class Connection:
         except BlockingIOError:
             return b""
         except OSError as error:
-            self._fail(error)
+            self.fail(error)
             return b""
         if is_last:
             self.parse(data)
-            self._fail(None)
+            self.fail(None)
             return b""
         return data
 
     def parse(self, data: bytes) -> None:
         """Pass the body in `data` to the handler of the request."""
         handle_body, pieces, failure = self._handle_body, self._pieces, None
+        self._close_run()
         if handle_body is None or self._response is None or self._response.cancelled():
             self.close()
             return
@@ -177,7 +180,7 @@ class Connection:
         last_piece, body = pieces[-1] if pieces else b"", b"".join(pieces)
         pieces.clear()
         is_whole = data.endswith(b"%x\r\n%b\r\n" % (len(last_piece), last_piece))
-        self.last_chunk, self.run = last_piece if is_whole else b"", None
+        self.last_chunk = last_piece if is_whole else b""
         try:
             is_done = bool(body and handle_body(self.status, body)) or self._is_complete
         except Exception as error:
@@ -188,10 +191,24 @@ class Connection:
             if failure or self._unsent or not (self._is_complete and self._keeps_alive):
                 self.close()
 
+    def fail(self, cause: OSError | None) -> None:
+        """End the connection. Without a `cause`, the server has closed it in order."""
+        message = "the server closed the connection"
+        error: OSError | None = ConnectionError(message)
+        if not self._is_established:
+            error = ConnectError.from_cause(cause or ConnectionError(message))
+        elif self._is_chunked and self.status == 200:
+            error = UnterminatedBodyError(message)
+        elif cause is None and self.status >= 200:
+            error = None  # The caller detects other truncated bodies by their content.
+        self._end_response(error)
+        self.close()
+
     def close(self) -> None:
         if self.is_closed:
             return
         self.is_closed, self._response, self._handle_body = True, None, None
+        self._close_run()
         self._cancel_connect_timer()
         if self._is_reading:
             self._loop.remove_reader(self._socket.fileno())
@@ -220,7 +237,7 @@ class Connection:
             if is_ready := tls.continue_handshake(received):
                 tls.encrypt(b"".join(self._request))
         except ssl.SSLError as error:
-            self._fail(error)
+            self.fail(error)
             return
         if is_ready:
             self._request = ()
@@ -241,7 +258,7 @@ class Connection:
         except OSError as error:
             if self._is_established:  # A server can reject a request without reading all of it.
                 self.read()
-            self._fail(error)
+            self.fail(error)
             return
         if sent_bytes and not self._request:
             self._is_established = True
@@ -257,23 +274,15 @@ class Connection:
             self._loop.remove_writer(self._socket.fileno())
         self._is_writing = is_blocked
 
+    def _close_run(self) -> None:
+        if self.run is not None:
+            self.run.close()
+            self.run = None
+
     def _cancel_connect_timer(self) -> None:
         if self._connect_timer is not None:
             self._connect_timer.cancel()
             self._connect_timer = None
-
-    def _fail(self, cause: OSError | None) -> None:
-        """End the connection. Without a `cause`, the server has closed it in order."""
-        message = "the server closed the connection"
-        error: OSError | None = ConnectionError(message)
-        if not self._is_established:
-            error = ConnectError.from_cause(cause or ConnectionError(message))
-        elif self._is_chunked and self.status == 200:
-            error = UnterminatedBodyError(message)
-        elif cause is None and self.status >= 200:
-            error = None  # The caller detects other truncated bodies by their content.
-        self._end_response(error)
-        self.close()
 
     def _end_response(self, error: Exception | None) -> None:
         response, self._response, self._handle_body = self._response, None, None

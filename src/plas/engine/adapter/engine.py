@@ -43,7 +43,6 @@ from plas.protocol.engines import (
     EngineSpec,
     Grant,
     Outcome,
-    Preview,
     Previews,
     Progress,
     ReleaseContext,
@@ -147,6 +146,7 @@ class ServerEngine:
             attempt.update_level()
         elif isinstance(command, Stream):
             attempt.is_streaming = True
+            attempt.output.set_routes(command.stream_routes)
             self.reports.append(attempt.build_progress(now, from_start=True))
         self.advance(now)
 
@@ -175,10 +175,10 @@ class ServerEngine:
         # The known servers send their first chunk at the first token, even if a parser holds that.
         is_start = request.first_step is None and bool(chunk.choices) and not self._is_generic
         if completion.token_count > earlier_tokens or is_start:
-            self.requests.record_tokens(request, now)
+            self.requests.record_tokens(request, completion.token_count, now)
             if not attempt.is_streamed:
                 attempt.record_progress(self.requests.estimate_first_token_time(request, now))
-                attempt.clock.progressed_at = now
+                attempt.output.clock.progressed_at = now
             attempt.record_progress(now)
         if had_output or not completion.has_output:
             return False
@@ -189,10 +189,10 @@ class ServerEngine:
             self.next_event_at = now
         return attempt.is_streaming or can_send
 
-    def report_previews(self, previews: list[Preview], now: float) -> None:
+    def report_previews(self, previews: Previews, now: float) -> None:
         """Report the `previews` of runs, and then the other new output of streams."""
-        if previews:
-            self.reports.append(Previews(previews))
+        if previews.token_counts:
+            self.reports.append(previews)
         self.report_progress(now, 0.0, streaming_only=True)
 
     def accept_kv_events(self, events: list[KvEvent] | None, now: float) -> None:
@@ -412,7 +412,9 @@ class ServerEngine:
         if self.is_suspected:
             return "the server is suspected"
         return_at = batching.compute_return_time(
-            attempt.clock.progressed_at, attempt.arrived_at, self._settings.promotion_threshold_s
+            attempt.output.clock.progressed_at,
+            attempt.arrived_at,
+            self._settings.promotion_threshold_s,
         )
         if now >= return_at and attempt.scheduling.level != batching.PROMOTED_LEVEL:
             return WAIT_TIMEOUT_CAUSE

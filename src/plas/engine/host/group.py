@@ -4,8 +4,8 @@ import heapq
 import math
 from collections.abc import Callable, Iterable
 
+from plas.engine.host.preview_encoder import PreviewEncoder
 from plas.engine.host.prompt_cache import PromptCache
-from plas.engine.host.stream_routes import StreamRoutes
 from plas.engine.interface import Engine, PromptCounter
 from plas.protocol.engines import (
     Abort,
@@ -84,7 +84,9 @@ class EngineGroup:
         self._send = send
         self._prompts = prompts or PromptCache(0)
         self.results: dict[int, Finished] = {}
-        self._streams = StreamRoutes()
+        self._streaming_engines: dict[int, int] = {}
+        """The engine index of each streaming attempt in `dispatches`, by attempt ID."""
+        self._previews = PreviewEncoder()
         self._reports: list[HostReport] = []
         self._claims: dict[str, PoolClaim] = {}
         self._shares: dict[int, EngineShare] = {}
@@ -250,12 +252,12 @@ class EngineGroup:
         index = engine.spec.engine
         if engine.reports:
             for report in engine.reports:
-                if isinstance(report, Previews):
-                    self._reports.append(self._streams.encode_previews(index, report.items))
-                    continue
                 if type(report) is Finished:
                     self.results[report.attempt_id] = report
-                self._reports.append(report)
+                if not isinstance(report, Previews):
+                    self._reports.append(report)
+                elif not self.dispatches.keys().isdisjoint(report.token_counts):
+                    self._reports.append(self._previews.encode_previews(index, report))
             engine.reports.clear()
         is_member = self.engines.get(index) is engine  # A drained server still sends KV events.
         if engine.next_event_at < self._scheduled_at.get(index, math.inf) and is_member:
@@ -264,7 +266,7 @@ class EngineGroup:
 
     def report_streams(self, now: float) -> None:
         """Report the new output of streaming attempts."""
-        if indexes := self.engines.keys() & self._streams.by_engine.keys():
+        if indexes := self.engines.keys() & self._streaming_engines.values():
             self._report_progress(sorted(indexes), now, 0.0, streaming_only=True)
 
     def tick(self, now: float) -> None:
@@ -322,11 +324,10 @@ class EngineGroup:
         if self.is_attached:
             self.is_attached = False
             self._prompts.discard_owner(self)  # A `DropPrompts` can now be lost.
-            self._streams.clear_routes()
 
     def _attach(self, generation: int, now: float) -> None:
         self._detach()
-        self.generation, self.is_attached = generation, True
+        self.generation, self.is_attached, self._previews = generation, True, PreviewEncoder()
         self._sent_count, self._received_count, self._last_received_at = 0, 1, now
         attempts: list[Progress | Finished] = []
         self._reports = []
@@ -347,8 +348,8 @@ class EngineGroup:
     def _handle_command(self, command: HostCommand, now: float) -> None:
         if isinstance(command, Acknowledge):
             if self.results.pop(command.attempt_id, None) is not None:
-                self._prompts.mark_used(dispatch := self.dispatches.pop(command.attempt_id))
-                self._streams.remove_attempt(dispatch)
+                self._prompts.mark_used(self.dispatches.pop(command.attempt_id))
+                self._streaming_engines.pop(command.attempt_id, None)
             return
         if isinstance(command, DropPrompts):
             self._prompts.discard_program(command.tenant, command.program_id)
@@ -361,13 +362,15 @@ class EngineGroup:
         if isinstance(command, Dispatch):
             self.dispatches[command.attempt_id] = command
             if command.is_streaming:
-                self._streams.set_routes(command, command.stream_routes)
+                self._previews.renumber_routes(command)
+                self._streaming_engines[command.attempt_id] = command.engine
             if engine is None:
                 self._end_without_engine(command, "aborted", "the engine has left")
             elif engine.spec.is_server:
                 self._prompts.open_program(self, command)
         elif isinstance(command, Stream) and command.attempt_id in self.dispatches:
-            self._streams.set_routes(self.dispatches[command.attempt_id], command.stream_routes)
+            self._previews.renumber_routes(command)
+            self._streaming_engines[command.attempt_id] = command.engine
         if engine is None:
             return
         if isinstance(command, Poll):

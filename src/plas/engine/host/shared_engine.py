@@ -15,7 +15,6 @@ from plas.protocol.engines import (
     Finished,
     Grant,
     LoadContext,
-    Previews,
     Progress,
     ReturnCalls,
     SetService,
@@ -69,12 +68,7 @@ class SharedEngine:
     def route_reports(self) -> None:
         """Pass each report about an attempt to its group, and any other report to all groups."""
         for report in self.engine.reports:
-            if type(report) is Previews:
-                get_view = self.views_by_attempt.get
-                for view in self.views.values():
-                    if items := [item for item in report.items if get_view(item[0]) is view]:
-                        view.reports.append(Previews(items))
-            elif not isinstance(report, Work):
+            if not isinstance(report, Work):
                 for view in self.views.values():
                     view.reports.append(report)
             elif (owner := self.views_by_attempt.get(report.attempt_id)) is not None:
