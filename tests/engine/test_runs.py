@@ -100,7 +100,6 @@ class StreamReader:
         self.request = engine.requests.by_attempt[0]
         self.poller, self.is_polled = StreamPoller(engine), is_polled
         self.socket = Mock(connect_ex=lambda _: 0, sendmsg=lambda buffers: len(buffers[0]))
-        self.socket.fileno.return_value = 3
         self.response = asyncio.Future(loop=Mock())
         loop = Mock(create_future=lambda: self.response)
         with (
@@ -118,8 +117,7 @@ class StreamReader:
         self.socket.recv.side_effect = [data, BlockingIOError(), BlockingIOError()]
         if is_wakeup or not self.poller.streams:
             self.connection.read()
-        with patch("os.read", lambda _descriptor, size: self.socket.recv(size)):
-            self.poller.read_streams(self.harness.now)
+        self.poller.read_streams(self.harness.now)
         has_output = self.request.attempt.output.completion.has_output
         if self.is_polled and has_output and not self.poller.streams:
             self.poller.add_stream(0, self.connection)
@@ -297,16 +295,6 @@ def test_call_with_several_streams_reports_progress_that_its_shard_copies():
     reader.engine.handle_command(Stream(0, 0, ((1, 0), (2, 0))), reader.harness.now)
     reader.read_events(events[2:])
     assert not reader.list_previews() and reader.assemble_previews() == {TEXT_CHANNEL: "abc"}
-
-
-def test_descriptor_of_a_closed_connection_is_not_read():
-    reader = StreamReader()
-    for count in (1, 2):
-        reader.read_events([build_event({"content": "a"}, count)])
-    reader.connection.close()
-    with patch("os.read") as read_descriptor:
-        reader.poller.read_streams(reader.harness.now)
-    read_descriptor.assert_not_called()
 
 
 def test_error_of_a_read_fails_the_request():

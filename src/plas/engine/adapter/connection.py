@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 import httptools
 
-from plas.engine.adapter.runs import Run
+from plas.engine.adapter.runs import Reader, Run
 from plas.engine.adapter.tls import TlsChannel
 
 SOCKET_OPTIONS = (
@@ -98,7 +98,7 @@ class Connection:
         self.last_chunk = b""
         """The HTTP chunk with which the parsed input ends, if it ends with a whole one."""
         self.run: Run | None = None
-        """While it is open, its poller reads the descriptor."""
+        """While it is open, its poller reads the socket."""
         self._pieces: list[bytes] = []
         self.on_body = self._pieces.append  # The parser calls this without a Python frame.
         self._parser = httptools.HttpResponseParser(self)
@@ -135,19 +135,19 @@ class Connection:
         if not self.is_closed:
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, POLLED_LOW_WATER_BYTES)
 
-    def get_descriptor(self) -> int:
-        """Return -1 if only `receive` can read the input."""
-        return self._socket.fileno() if self._tls is None else -1
+    def get_reader(self) -> Reader:
+        """Unlike `recv`, the reader can raise `OSError`. The caller must then call `fail`."""
+        return self._socket if self._tls is None else self
 
     def read(self) -> None:
         """Handle what has arrived, if anything."""
-        if data := self.receive():
+        if data := self.recv(READ_BYTES):
             self.parse(data)
 
-    def receive(self) -> bytes:
+    def recv(self, size: int) -> bytes:
         """Read once. The caller must `parse` the result, unless it knows it to be whole chunks."""
         try:
-            data = self._socket.recv(READ_BYTES)
+            data = self._socket.recv(size)
             if (tls := self._tls) is None or not data:
                 is_last = not data
             elif self._request:

@@ -7,7 +7,7 @@ from xxhash import xxh3_64_hexdigest
 
 from plas.engine.adapter.chunks import Chunk, Completion
 from plas.engine.adapter.run_templates import find_template
-from plas.engine.adapter.runs import NO_ROUTE, Run, RunTable, TokenClock
+from plas.engine.adapter.runs import NO_ROUTE, Reader, Run, RunTable, TokenClock
 from plas.engine.adapter.token_collector import TokenCollector
 from plas.protocol.chat import AnswerDetails, ToolCall, is_json
 from plas.protocol.engines import (
@@ -55,7 +55,7 @@ class Output:
         self.close_run()
         self._completion.add_chunk(chunk)
 
-    def open_run(self, table: RunTable, events: bytes, descriptor: int) -> Run | None:
+    def open_run(self, table: RunTable, events: bytes, reader: Reader) -> Run | None:
         """Return a run that continues `events`, unless its previews would miss a stream or text."""
         self.close_run()
         completion, routes = self._completion, self._routes
@@ -64,7 +64,7 @@ class Output:
         length = len(getattr(template.owner, template.field))
         if not routes or self._streamed_lengths.get(template.channel) == length:
             route, dispatch = routes[0] if routes else NO_ROUTE, self._dispatch
-            self._run = Run(table, template, descriptor, dispatch, route, completion, self._clock)
+            self._run = Run(table, template, reader, dispatch, route, completion, self._clock)
         return self._run
 
     def close_run(self) -> None:

@@ -9,7 +9,7 @@ import heapq
 import struct
 from collections.abc import Callable
 from functools import lru_cache
-from typing import Any
+from typing import Any, Protocol
 
 import msgspec
 
@@ -26,13 +26,17 @@ RECORD_BYTES = MAX_TEMPLATE_BYTES + 256
 PROGRESS = struct.Struct("qqqdd")
 """The start of a record: the channel's length, the token count, the index in the buffer at which
 the record's text ends, and the fields of `TokenClock`."""
-_CONSTANTS = "qqqqqq"
-"""Then come the descriptor, the attempt's ID and number, the channel, the `StreamRoute`, the
+_CONSTANTS = "qqqqq"
+"""Then come the attempt's ID and number, the channel, the `StreamRoute`, the
 three parts of the template, and the text that `Run.flush` has not taken, as in a JSON string."""
 NO_ROUTE: StreamRoute = (0, 0)
 
 RecordFormat = tuple[Callable[[bytearray, int], tuple[Any, ...]], EventMatcher]
 """The first item unpacks a record, up to its text."""
+
+
+class Reader(Protocol):
+    def recv(self, size: int, /) -> bytes: ...
 
 
 class TokenClock(msgspec.Struct, gc=False):
@@ -50,22 +54,24 @@ class RunTable:
     def __init__(self) -> None:
         self.records = bytearray()
         self.formats: list[RecordFormat | None] = []
+        self.readers: list[Reader | None] = []
         self.runs: list[Run | None] = []
-        """Both have an item per record, which is None if that is free."""
+        """These have an item per record, which is None if that is free."""
         self.parsed_ids: dict[int, None] = {}
         """The attempts whose streams have no open run. One that has ended can remain."""
         self.poll_count = 0
         self._free_indexes: list[int] = []
 
-    def add_run(self, run: "Run", record_format: RecordFormat) -> int:
+    def add_run(self, run: "Run", reader: Reader, record_format: RecordFormat) -> int:
         """Return the index of its record."""
         if not self._free_indexes:
             self._free_indexes.append(len(self.runs))
             self.records += bytes(RECORD_BYTES)
             self.formats.append(None)
+            self.readers.append(None)
             self.runs.append(None)
         index = heapq.heappop(self._free_indexes)
-        self.runs[index], self.formats[index] = run, record_format
+        self.runs[index], self.readers[index], self.formats[index] = run, reader, record_format
         del self.parsed_ids[run.attempt_id]
         return index
 
@@ -76,7 +82,8 @@ class RunTable:
         return run.flush(escaped_text)
 
     def remove_run(self, index: int, attempt_id: int) -> None:
-        self.runs[index] = self.formats[index] = self.parsed_ids[attempt_id] = None
+        self.runs[index] = self.readers[index] = self.formats[index] = None
+        self.parsed_ids[attempt_id] = None
         heapq.heappush(self._free_indexes, index)
 
 
@@ -101,7 +108,7 @@ class Run:
         self,
         table: RunTable,
         template: RunTemplate,
-        descriptor: int,
+        reader: Reader,
         dispatch: Dispatch,
         route: StreamRoute,
         completion: Completion,
@@ -115,7 +122,7 @@ class Run:
         self._poll_count = table.poll_count
         parts = template.prefix, template.start, template.middle
         layout = _compile_layout(*map(len, parts))
-        self._index = table.add_run(self, _build_format(layout, template.match_events))
+        self._index = table.add_run(self, reader, _build_format(layout, template.match_events))
         start = self._index * RECORD_BYTES
         self._text_start = start + layout.size
         layout.pack_into(
@@ -123,7 +130,7 @@ class Run:
             start,
             *(self.offset, completion.token_count, self._text_start),
             *(clock.progressed_at, clock.max_wait_s),
-            *(descriptor, self.attempt_id, dispatch.attempt, self.channel, *route),
+            *(self.attempt_id, dispatch.attempt, self.channel, *route),
             *parts,
         )
 
@@ -148,7 +155,7 @@ class Run:
         return self._text_start
 
     def close(self) -> None:
-        """Call this before the connection parses anything, or frees its descriptor."""
+        """Call this before the connection parses anything, or is closed."""
         if (table := self._table) is not None:
             self.flush()
             self._table = None

@@ -1,6 +1,5 @@
 """Reads the streams of one server together, once they have had their first output."""
 
-import os
 from collections import defaultdict
 
 import msgspec
@@ -48,8 +47,8 @@ class StreamPoller:
                 continue
             attempt = self._engine.requests.by_attempt[attempt_id].attempt
             token_counts[attempt_id] = attempt.output.completion.token_count
-            descriptor = connection.get_descriptor()
-            connection.run = attempt.output.open_run(table, connection.last_chunk, descriptor)
+            reader = connection.get_reader()
+            connection.run = attempt.output.open_run(table, connection.last_chunk, reader)
             if connection.run is None:
                 connection.last_chunk = b""
                 connection.read()
@@ -60,25 +59,25 @@ class StreamPoller:
         """The cost of this loop is its cache misses, so it rarely touches a stream's objects."""
         table, requests, is_sample_due = self._table, self._engine.requests, True
         records, pack_progress, start = table.records, PROGRESS.pack_into, -RECORD_BYTES
-        for record_format in table.formats:
+        # The copy loads all sockets' objects into the CPU's caches at once.
+        for reader, record_format in zip(table.readers.copy(), table.formats, strict=True):
             start += RECORD_BYTES
-            if record_format is None:
+            if reader is None or record_format is None:
                 continue
             unpack_record, match_events = record_format
             (
                 offset, token_count, text_end, progressed_at, max_wait_s,
-                descriptor, attempt_id, attempt, channel, connection_number, request_id,
-                prefix, head, middle,
+                attempt_id, attempt, channel, connection_number, request_id, prefix, head, middle,
             ) = unpack_record(records, start)  # fmt: skip
             token_counts[attempt_id] = token_count
             try:
-                data = os.read(descriptor, READ_BYTES) if descriptor >= 0 else b""
+                data = reader.recv(READ_BYTES)
             except BlockingIOError:
                 continue
             except OSError as error:
                 self.streams[attempt_id].fail(error)
                 continue
-            if not (data or (data := self.streams[attempt_id].receive())):
+            if not data:  # The event loop notices the end of the input.
                 continue
             escaped_text, event_count, end = b"", 0, 0
             while end < len(data) and (match := match_events(data, end)):
