@@ -38,7 +38,7 @@ def test_unconfirmed_submits_are_resent_to_the_next_owner_in_order(scripted):
 def test_admitted_call_is_watched_by_id_after_a_failover(scripted):
     request = scripted.send("PUT", f"{CALL}?wait_s=60", BODY)
     scripted.owner.send_call(scripted.owner.receive(calls.Submit), "running")
-    wait_until(lambda: scripted.gateway.owners.buffered_bytes == 0)
+    wait_until(lambda: scripted.gateway.owners.capacity.buffered_bytes == 0)
     scripted.fail_over()
     scripted.standby.send_call(scripted.standby.receive(calls.GetCall), text="done")
     status, call = request.read_json()
@@ -135,13 +135,13 @@ def test_failed_cell_stalls_only_its_own_programs(start_scripted):
     scripted.owners[1].stop()
     stalled_path = f"/v1/programs/{program_ids[1]}/calls/c"
     scripted.send("GET", stalled_path)
-    wait_until(lambda: scripted.gateway.owners.pending_count == 1)
+    wait_until(lambda: scripted.gateway.owners.capacity.pending_count == 1)
     assert scripted.send("GET", stalled_path).read_error() == (503, "gateway_overloaded")
     for cell in (0, 2):
         request = scripted.send("GET", f"/v1/programs/{program_ids[cell]}/calls/c")
         scripted.owners[cell].send_call(scripted.owners[cell].receive(calls.GetCall))
         assert request.read_json()[0] == 200
-    assert scripted.gateway.owners.pending_count == 1
+    assert scripted.gateway.owners.capacity.pending_count == 1
     assert scripted.send("GET", "/health").read_json()[0] == 200
 
 
@@ -171,7 +171,10 @@ def test_disconnect_unsubscribes_and_frees_its_slot(start_scripted):
     assert scripted.send("GET", CALL).read_error() == (503, "gateway_overloaded")
     request.close()
     assert scripted.owner.receive(calls.Unsubscribe).request_id == submit.request_id
-    assert (scripted.gateway.owners.pending_count, scripted.gateway.owners.buffered_bytes) == (0, 0)
+    assert (
+        scripted.gateway.owners.capacity.pending_count,
+        scripted.gateway.owners.capacity.buffered_bytes,
+    ) == (0, 0)
 
 
 def test_drain_ends_long_polls_and_lets_completions_finish(scripted):

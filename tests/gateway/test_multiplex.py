@@ -117,9 +117,9 @@ def test_invalid_requests_fail_alone(channel):
 @pytest.mark.parametrize("frame", [b"\xff\xff\xff\xff", b"\x00\x00\x00\x01\xc1"])
 def test_invalid_frame_closes_the_connection_and_releases_its_requests(scripted, channel, frame):
     send_bytes(channel, encode_frame([Request(i, "GET", CALL, "", b"") for i in range(5000)]))
-    wait_until(lambda: scripted.gateway.owners.pending_count == 5000)
+    wait_until(lambda: scripted.gateway.owners.capacity.pending_count == 5000)
     send_bytes(channel, frame)
-    wait_until(lambda: scripted.gateway.owners.pending_count == 0)
+    wait_until(lambda: scripted.gateway.owners.capacity.pending_count == 0)
     assert scripted.gateway.server.buffered_bytes == 0
     assert scripted.send("GET", "/v1/multiplex").read_error() == (400, "upgrade_required")
 
@@ -128,7 +128,7 @@ def test_large_responses_become_503_while_the_client_does_not_read(scripted, cha
     send_bytes(channel, encode_frame([Request(i, "GET", CALL, "", b"") for i in range(100)]))
     for _ in range(100):
         scripted.owner.send_call(scripted.owner.receive(calls.GetCall), text="x" * (1 << 20))
-    wait_until(lambda: scripted.gateway.owners.pending_count == 0)
+    wait_until(lambda: scripted.gateway.owners.capacity.pending_count == 0)
     assert scripted.gateway.server.unsent_bytes < MAX_UNSENT_BYTES + (2 << 20)
     responses = []
     while len(responses) < 100:

@@ -66,10 +66,10 @@ def test_gateway_supplies_the_whole_prompt_to_the_next_owner(fleet, path):
     assert (supply.request_id, supply.content) == (request.request_id, first_supply.content)
     assert json.loads(decompress_content(supply.content)) == MESSAGES
     owners = fleet.gateway.owners
-    assert (owners.buffered_bytes, owners.retained_bytes) == (0, BODY_BYTES)
+    assert (owners.capacity.buffered_bytes, owners.capacity.retained_bytes) == (0, BODY_BYTES)
     fleet.standby.send_call(request, text="done")
     assert response.read_json()[0] == 200
-    wait_until(lambda: owners.retained_bytes == 0)
+    wait_until(lambda: owners.capacity.retained_bytes == 0)
 
 
 @pytest.mark.parametrize(("headers", "status"), [({}, 503), ({"X-Call-Id": "c"}, 422)])
@@ -87,8 +87,8 @@ def test_calls_become_durable_instead_of_filling_the_buffer(fleet):
         flags.append((submit := fleet.owner.receive(calls.Submit)).is_volatile)
         assert (decompress_content(submit.content) == submit.content) == submit.is_volatile
         admit_call(fleet.owner, submit, submit.is_volatile)
-        wait_until(lambda: fleet.gateway.owners.buffered_bytes == 0)
-        assert fleet.gateway.owners.retained_bytes == sum(flags) * BODY_BYTES
+        wait_until(lambda: fleet.gateway.owners.capacity.buffered_bytes == 0)
+        assert fleet.gateway.owners.capacity.retained_bytes == sum(flags) * BODY_BYTES
     assert flags[:5] == [True] * 5 and sum(flags) <= 8
 
 
@@ -97,11 +97,11 @@ def test_repeat_of_a_volatile_call_stays_in_the_buffer_that_rejects_requests(fle
     admit_call(fleet.owner, submit := fleet.owner.receive(calls.Submit))
     fleet.owner.send(calls.PromptNeeded(submit.request_id))
     fleet.owner.receive(calls.SupplyPrompt)
-    assert fleet.gateway.owners.buffered_bytes == BODY_BYTES
+    assert fleet.gateway.owners.capacity.buffered_bytes == BODY_BYTES
 
 
 def test_whole_prompt_of_a_call_that_became_durable_is_compressed(fleet):
-    fleet.gateway.owners.retained_bytes = 8 * BODY_BYTES
+    fleet.gateway.owners.capacity.retained_bytes = 8 * BODY_BYTES
     fleet.send("POST", CHAT_PATH, BODY)
     submit = fleet.owner.receive(calls.Submit)
     fleet.owner.send_error(submit, "base_unknown")
@@ -163,7 +163,7 @@ def test_sampled_streams_free_their_bodies_at_their_first_output(fleet):
         traces = tracemalloc.take_snapshot().traces
     finally:
         tracemalloc.stop()
-    assert fleet.gateway.owners.retained_bytes == 0
+    assert fleet.gateway.owners.capacity.retained_bytes == 0
     assert sum(BODY_BYTES <= trace.size < BODY_BYTES + 100 for trace in traces) < 5
     response, submit = streams[0]
     fleet.owner.send(calls.PromptNeeded(submit.request_id))
@@ -175,18 +175,18 @@ def test_deterministic_stream_supplies_its_prompt_after_its_output(fleet):
     fleet.owner.send(calls.PromptNeeded(submit.request_id))
     supply = fleet.owner.receive(calls.SupplyPrompt)
     assert json.loads(decompress_content(supply.content)) == MESSAGES
-    assert fleet.gateway.owners.retained_bytes > BODY_BYTES
+    assert fleet.gateway.owners.capacity.retained_bytes > BODY_BYTES
 
 
 def test_bodies_of_waiting_calls_are_compressed_before_calls_become_durable(fleet, monkeypatch):
     monkeypatch.setattr("plas.gateway.owners.COMPRESSION_DELAY_S", 0.05)
     owners = fleet.gateway.owners
-    owners.retained_bytes = other_bytes = 3 * BODY_BYTES
+    owners.capacity.retained_bytes = other_bytes = 3 * BODY_BYTES
     fleet.send("POST", CHAT_PATH, BODY)
     admit_call(fleet.owner, submit := fleet.owner.receive(calls.Submit))
-    wait_until(lambda: owners.retained_bytes < other_bytes + BODY_BYTES / 10)
+    wait_until(lambda: owners.capacity.retained_bytes < other_bytes + BODY_BYTES / 10)
     fleet.owner.send(calls.PromptNeeded(submit.request_id))
     supply = fleet.owner.receive(calls.SupplyPrompt)
     assert json.loads(decompress_content(supply.content)) == MESSAGES
     fleet.owner.send_call(submit, text="done")
-    wait_until(lambda: owners.retained_bytes == other_bytes)
+    wait_until(lambda: owners.capacity.retained_bytes == other_bytes)

@@ -81,7 +81,7 @@ def test_only_a_follow_up_with_an_id_outlives_its_client(scripted, headers):
     wait_until(lambda: not scripted.loop.call(scripted.gateway.server.has_open_request))
     if headers:
         scripted.owner.send_call(receive_submit(scripted, read))
-    wait_until(lambda: scripted.gateway.owners.pending_count == 0)
+    wait_until(lambda: scripted.gateway.owners.capacity.pending_count == 0)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its gateway knows the call")

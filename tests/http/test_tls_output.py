@@ -59,7 +59,7 @@ def test_unread_frames_of_an_sdk_client_count(tmp_path):
         owner.send_call(first, text=text)
         wait_until(lambda: gateway.server.unsent_bytes > MAX_UNSENT_BYTES)
         owner.send_call(second, text=text[:2000])
-        wait_until(lambda: gateway.owners.pending_count == 0)
+        wait_until(lambda: gateway.owners.capacity.pending_count == 0)
         [result], [rejection] = read_frame(channel), read_frame(channel)
         assert text.encode() in result.body and b"responses_unread" in rejection.body
         wait_until(lambda: gateway.server.unsent_bytes == 0)

@@ -60,7 +60,6 @@ class Gateway:
         if unknown_tenants and config.auth.api_keys:
             logger.warning("`tenants` names %s, which no API key maps to", sorted(unknown_tenants))
         self.config = config
-        self.owners.settings = config.gateway
         self.authenticator = Authenticator(config.auth)
         self.prompts = PromptEncoder(
             config.limits,

@@ -3,7 +3,6 @@
 import asyncio
 import math
 import time
-from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from copy import copy
@@ -14,6 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from plas.gateway.admission_waits import AdmissionWaits
+from plas.gateway.capacity import Capacity
 from plas.gateway.cells import CellLinks
 from plas.gateway.errors import (
     build_removed_error,
@@ -24,7 +24,7 @@ from plas.gateway.errors import (
 )
 from plas.gateway.http.exchange import HttpError, convert_exception
 from plas.gateway.moves import move_program
-from plas.gateway.pending import FutureOperation, Operation, Resubmitter, ShardQueue, Usage
+from plas.gateway.pending import FutureOperation, Operation, Resubmitter, ShardQueue
 from plas.gateway.sessions import apply_session, forward_request, hide_stored_id
 from plas.gateway.timers import TimerWheel
 from plas.protocol import calls
@@ -60,12 +60,7 @@ class Owners:
         self._timers = TimerWheel(self._check_deadlines)
         self._admission_waits = AdmissionWaits(self._end_admission_wait)
         self.cells = CellLinks(config, cell, self.slot_maps, self._receive, self._resend_all, role)
-        self._tenant_usages: defaultdict[str, Usage] = defaultdict(Usage)
-        self._model_usages: defaultdict[str, Usage] = defaultdict(Usage)
-        self.pending_count = 0
-        self.buffered_bytes = 0
-        self.retained_bytes = 0
-        """The bodies of volatile calls. Once those are admitted, they cause no rejection."""
+        self.capacity = Capacity(config.gateway, self.slot_maps)
         self.resend_count = 0
         self.reply_count = 0
         self.on_slot_map_change: Callable[[], None] = lambda: None
@@ -78,7 +73,7 @@ class Owners:
 
     def apply_config(self, config: ClusterConfig) -> None:
         self._config = self.cells.config = config
-        self.settings = config.gateway
+        self.settings = self.capacity.settings = config.gateway
         # Otherwise a program could be admitted minutes after the deletion of its tenant.
         tenants = set(config.auth.api_keys.values())
         for operation in self._admission_waits.list_operations() if tenants else ():
@@ -110,25 +105,13 @@ class Owners:
             request, operation.fallback_id = apply_session(request, session_hash)
             cell = self.locate(request)
         link, settings = self.cells.use_link(cell), self.settings
-        usage, tenant_usage = link.usage, None
-        if self._config.auth.api_keys and isinstance(request, Request):
-            tenant_usage = self._tenant_usages[request.tenant]
-        self._check_capacity(usage, tenant_usage, 1, buffered_bytes)
-        operation.tenant_usage, operation.model_usage = tenant_usage, None
-        self.pending_count += 1
-        self.buffered_bytes += buffered_bytes
-        usage.request_count += 1
-        usage.buffered_bytes += buffered_bytes
-        if tenant_usage is not None:
-            tenant_usage.request_count += 1
-            tenant_usage.buffered_bytes += buffered_bytes
+        has_key = self._config.auth.api_keys
+        tenant = request.tenant if has_key and isinstance(request, Request) else None
+        is_volatile = type(request) is calls.Submit and request.is_volatile
+        self.capacity.add_operation(operation, link.usage, tenant, buffered_bytes, is_volatile)
         if isinstance(request, calls.ChangeRequest) and request.arrived_at is None:
             request.arrived_at = time.monotonic()
         operation.request = request
-        operation.buffered_bytes = buffered_bytes
-        is_volatile = type(request) is calls.Submit and request.is_volatile
-        operation.retained_bytes = buffered_bytes if is_volatile else 0
-        self.retained_bytes += operation.retained_bytes
         operation.resubmit = resubmit
         operation.is_admitted, operation.previewed_attempt = False, None
         operation.map_version = self.slot_maps.current.version
@@ -181,39 +164,6 @@ class Owners:
             if operation.wait_deadline < math.inf:
                 self._stop_waiting(operation)
         self._admission_waits.drain()
-
-    def _check_capacity(
-        self, cell_usage: Usage, tenant_usage: Usage | None, request_count: int, body_bytes: int
-    ) -> None:
-        """Raise `HttpError` unless the limits allow `request_count` and `body_bytes` more."""
-        # A cell's usage counts twice, so a failed cell leaves half of each limit to the others.
-        cell_count, cell_bytes, tenant_count, tenant_bytes = 0, 0, 0, 0
-        if len(self.slot_maps.current.cells) > 1:
-            cell_count, cell_bytes = cell_usage.request_count, cell_usage.buffered_bytes
-        if tenant_usage is not None:  # Likewise, one tenant leaves half of what others do not use.
-            tenant_count = tenant_usage.request_count
-            tenant_bytes = tenant_usage.buffered_bytes + body_bytes
-        request_count += self.pending_count + max(cell_count, tenant_count)
-        total_bytes = self.buffered_bytes + body_bytes + max(cell_bytes, tenant_bytes)
-        settings = self.settings
-        if request_count > settings.pending_request_count or total_bytes > settings.buffered_bytes:
-            raise build_unavailable_error(
-                "gateway_overloaded",
-                f"the gateway is at its limit of {settings.pending_request_count} pending requests "
-                f"or {settings.buffered_bytes} buffered bytes",
-            )
-
-    def _charge_model(self, operation: Operation, model: str) -> None:
-        """A model's waiting requests count once more, so a stalled one leaves capacity to others.
-
-        Only the shard knows a call's model, so this can end the request of an admitted call.
-        """
-        usage = self._model_usages[model]
-        cell_usage = operation.queue.cell_usage
-        if usage.request_count:
-            self._check_capacity(cell_usage, operation.tenant_usage, usage.request_count, 0)
-        usage.request_count += 1
-        operation.model_usage = usage
 
     def _send(self, operation: Operation) -> None:
         connection = operation.connection = operation.queue.owner.connection
@@ -289,9 +239,7 @@ class Owners:
         operation.queue = self.cells.use_link(cell).get_queue(request.shard)
         operation.owner_epoch = operation.queue.owner.epoch
         operation.queue.operations[operation] = None
-        for usage, sign in ((previous_queue.cell_usage, -1), (operation.queue.cell_usage, 1)):
-            usage.request_count += sign
-            usage.buffered_bytes += sign * operation.buffered_bytes
+        self.capacity.change_cell(operation, previous_queue.cell_usage)
         self._resend(operation, request)
 
     def _apply_slot_map(self) -> None:
@@ -364,38 +312,14 @@ class Owners:
         self._resend(operation, replace(operation.request, waits_for_admission=False))
 
     def _remove(self, operation: Operation) -> None:
-        queue = operation.queue
-        del queue.operations[operation]
-        self.pending_count -= 1
-        queue.cell_usage.request_count -= 1
-        if operation.tenant_usage is not None:
-            operation.tenant_usage.request_count -= 1
-        if operation.model_usage is not None:
-            operation.model_usage.request_count -= 1
+        del operation.queue.operations[operation]
         operation.timer_slot.discard(operation)
         self._admission_waits.discard(operation)
-        self.retained_bytes -= operation.retained_bytes
-        if operation.buffered_bytes:
-            self._release_buffer(operation)
-
-    def _release_buffer(self, operation: Operation) -> None:
-        self.buffered_bytes -= operation.buffered_bytes
-        operation.queue.cell_usage.buffered_bytes -= operation.buffered_bytes
-        if operation.tenant_usage is not None:
-            operation.tenant_usage.buffered_bytes -= operation.buffered_bytes
-        operation.buffered_bytes = 0
-        operation.resubmit = None
-
-    def _shrink_body(self, operation: Operation, has_output: bool) -> None:
-        if operation.retained_bytes:
-            size_bytes = operation.shrink_body(has_output)
-            self.retained_bytes += size_bytes - operation.retained_bytes
-            operation.retained_bytes = size_bytes
+        self.capacity.remove_operation(operation)
 
     def _check_deadlines(self, operation: Operation) -> None:
-        is_filling = self.retained_bytes > COMPRESSION_SHARE * self.settings.buffered_bytes
-        if is_filling and operation.is_admitted:
-            self._shrink_body(operation, has_output=False)
+        if operation.is_admitted and self.capacity.get_retained_share() > COMPRESSION_SHARE:
+            self.capacity.shrink_body(operation, has_output=False)
         now = self._loop.time() + CLOCK_RESOLUTION_S
         if now >= operation.wait_deadline:
             self._stop_waiting(operation)
@@ -452,7 +376,7 @@ class Owners:
             return
         if type(operation.request) is calls.GetCall:
             operation.request.has_output = True
-        self._shrink_body(operation, has_output=True)
+        self.capacity.shrink_body(operation, has_output=True)
         operation.handle_progress(delta)
 
     def _receive_deltas(self, deltas: calls.TextDeltas) -> None:
@@ -484,10 +408,10 @@ class Owners:
             operation.resubmit, operation.is_admitted = None, True
             operation.retry_key = request.retry_key
             if operation.retained_bytes or not reply.is_volatile:
-                self._release_buffer(operation)
+                self.capacity.release_buffer(operation)
         has_choice = len(self.slot_maps.current.model_table.models) > 1
         if has_choice and operation.model_usage is None:
-            self._charge_model(operation, reply.model)
+            self.capacity.charge_model(operation, reply.model)
         operation.handle_progress(reply)
 
     def _supply_prompt(self, operation: Operation) -> None:

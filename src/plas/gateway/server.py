@@ -141,14 +141,14 @@ async def _drain(gateway: Gateway, drain_requested: asyncio.Event) -> None:
     Native clients poll again at once. A started stream cannot move, so it gets the most time.
     """
     await drain_requested.wait()
-    logger.info("draining %d pending requests", gateway.owners.pending_count)
+    logger.info("draining %d pending requests", gateway.owners.capacity.pending_count)
     started_at, owners = time.monotonic(), gateway.owners
     timeout_s = gateway.config.gateway.drain_timeout_s
     server, handover_s, elapsed_s = gateway.server, min(HANDOVER_TIMEOUT_S, timeout_s), 0.0
     server.stop_accepting()
     owners.cells.report_drain()
     while (
-        owners.pending_count
+        owners.capacity.pending_count
         or (elapsed_s < handover_s and server.has_open_request())
         or (elapsed_s < timeout_s and (server.has_unsent_output() or server.expects_request()))
     ):

@@ -165,8 +165,7 @@ class CompletionSender(CallSender):
     def _start_operation(self, request: Submit, on_error: Resubmitter) -> None:
         gateway, exchange, renderer = self.gateway, self.exchange, self.identity.renderer
         if request.is_volatile:
-            owners = gateway.owners
-            buffer_share = owners.retained_bytes / owners.settings.buffered_bytes
+            buffer_share = gateway.owners.capacity.get_retained_share()
             if not can_keep_body(buffer_share, request.program_id):
                 request.is_volatile = False
                 request.content = gateway.prompts.compress_content(request.content)

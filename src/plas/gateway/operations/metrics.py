@@ -184,7 +184,7 @@ class GatewayCollector(Collector):
         for name, description, value in (
             ("http_connections", "Open client connections", server.connection_count),
             ("http_unsent_bytes", "Responses that clients have not read", server.unsent_bytes),
-            ("pending_requests", "Requests that await a scheduler", owners.pending_count),
+            ("pending_requests", "Requests that await a scheduler", owners.capacity.pending_count),
             ("fleet_version", "Protocol version in use", owners.slot_map.get_fleet_version()),
         ):
             yield GaugeMetricFamily(f"plas_{name}", description, value)
