@@ -31,6 +31,8 @@ class EngineSlack:
         """The steps are counted up to this time, which is ahead while prefills are pending."""
         self._return_weight = self._left_at = self._total_weight = self._horizon_s = 0.0
         self._weight_expires_at = -math.inf
+        self._bound: _Progress = (0.0, 0.0, 0.0, 0.0)
+        """From the current step on, no call's tolerance ends before this one's."""
 
     def advance(self, step_s: float, now: float) -> None:
         """Count the steps since the last change of the load. The other methods rely on this."""
@@ -51,6 +53,7 @@ class EngineSlack:
             alone_step_s,
         )
         self._total_weight += self._compute_weights([progress])
+        self._set_bound([progress, self._bound] if len(self._calls) > 1 else [progress])
 
     def add_prefill(self, prefill_s: float) -> None:
         self._counted_until += prefill_s
@@ -84,10 +87,22 @@ class EngineSlack:
         Lateness is the delay beyond the tolerance, over the time alone.
         """
         steps, time = self._step_count + step_count, self._counted_until + duration_s
-        return all(
+        if not self._calls or time <= self._bound[0] + steps * self._bound[1]:
+            return True
+        is_tolerated = all(
             time - due_at - steps * earned_s <= max_lateness * (alone_s + steps * alone_step_s)
             for due_at, earned_s, alone_s, alone_step_s in reversed(self._calls.values())
         )
+        if is_tolerated and not max_lateness:  # The bound can be that of a call that has left.
+            self._set_bound(self._calls.values())
+        return is_tolerated
+
+    def _set_bound(self, calls: Iterable[_Progress]) -> None:
+        step_count, ends_at, min_earned_s = self._step_count, math.inf, math.inf
+        for due_at, earned_s, _, _ in calls:
+            ends_at = min(ends_at, due_at + step_count * earned_s)
+            min_earned_s = min(min_earned_s, earned_s)
+        self._bound = ends_at - step_count * min_earned_s, min_earned_s, 0.0, 0.0
 
     def _compute_weights(self, calls: Iterable[_Progress]) -> float:
         step_count, time, horizon_s = self._step_count, self._counted_until, self._horizon_s
