@@ -30,6 +30,7 @@ READ_BYTES = 64 * 1024
 POLLED_LOW_WATER_BYTES = 32 * 1024
 """Under this `SO_RCVLOWAT`, a token does not wake the event loop, but the end of the input does."""
 MAX_SEND_BUFFER_COUNT = os.sysconf("SC_IOV_MAX")
+_SOCKET_TYPE = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
 
 Buffer = bytes | memoryview
 BodyHandler = Callable[[int, bytes], bool | None]
@@ -294,8 +295,9 @@ class Connection:
             response.set_exception(error)
 
 
-def open_socket(family: int) -> socket.socket:
-    return socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+def open_socket(family: int) -> socket.SocketType:
+    """The subclass `socket.socket` would add Python code to its creation and its close."""
+    return socket.SocketType(family, _SOCKET_TYPE)
 
 
 def _skip_bytes(buffers: Sequence[Buffer], byte_count: int) -> list[Buffer]:
