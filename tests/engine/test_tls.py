@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import ssl
+import threading
 
 import pytest
 import trustme
@@ -121,3 +122,22 @@ def test_server_with_another_name_gets_no_request():
         assert raised.value.get_work_extent() == "none"
 
     assert TlsServer("other.example").run(send_request) == []
+
+
+def test_open_connection_is_served_during_a_handshake(monkeypatch):
+    continue_handshake, may_continue = tls.TlsChannel.continue_handshake, threading.Event()
+
+    def wait_and_continue(channel, data):
+        assert may_continue.wait(TIMEOUT_S)
+        return continue_handshake(channel, data)
+
+    async def send_requests(client):
+        await complete_text(client)
+        monkeypatch.setattr(tls.TlsChannel, "continue_handshake", wait_and_continue)
+        probe = asyncio.create_task(client.fetch("/v1/models", timeout_s=TIMEOUT_S, is_probe=True))
+        await complete_text(client)
+        may_continue.set()
+        await probe
+
+    monkeypatch.setattr(connection_pool, "CONNECT_TIMEOUT_S", TIMEOUT_S)
+    assert TlsServer().run(send_requests) == [0, 0, 1]

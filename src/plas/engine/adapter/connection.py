@@ -10,6 +10,7 @@ import os
 import socket
 import ssl
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 import httptools
@@ -122,11 +123,14 @@ class Connection:
         if self._is_established:
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
         self._response = response = self._loop.create_future()
-        if self._tls is None:
+        if (tls := self._tls) is None:
             self._send(request)
         else:
             self._request = request
-            self._send_encrypted(self._tls, b"")
+            if tls.is_ready:
+                self._send_encrypted(tls)
+            else:
+                self._start_handshake_step(tls, b"")
         if not (self._is_established or self.is_closed):
             self._connect_timer = self._loop.call_at(connect_deadline, self.fail, TimeoutError())
         return response
@@ -152,7 +156,7 @@ class Connection:
             if (tls := self._tls) is None or not data:
                 is_last = not data
             elif self._request:
-                self._send_encrypted(tls, data)
+                self._start_handshake_step(tls, data)
                 return b""
             else:
                 data, is_last = tls.decrypt(data), tls.is_closed
@@ -232,15 +236,31 @@ class Connection:
         self._is_complete = self.status >= 200
         self._keeps_alive = self.status == 200 and self._parser.should_keep_alive()
 
-    def _send_encrypted(self, tls: TlsChannel, received: bytes) -> None:
-        """Continue the handshake, and send the request once that is complete."""
-        try:
-            if is_ready := tls.continue_handshake(received):
-                tls.encrypt(b"".join(self._request))
-        except ssl.SSLError as error:
+    def _start_handshake_step(self, tls: TlsChannel, received: bytes) -> None:
+        """Use a thread: at milliseconds per handshake, a rise in load would saturate the loop."""
+        if self._is_reading:
+            self._loop.remove_reader(self._socket.fileno())
+        step = self._loop.run_in_executor(None, tls.continue_handshake, received)
+        step.add_done_callback(partial(self._end_handshake_step, tls))
+
+    def _end_handshake_step(self, tls: TlsChannel, step: asyncio.Future[OSError | None]) -> None:
+        if self.is_closed or step.cancelled():
+            return
+        if error := step.result():
             self.fail(error)
             return
-        if is_ready:
+        if self._is_reading:
+            self._loop.add_reader(self._socket.fileno(), self.read)
+        self._send_encrypted(tls)
+
+    def _send_encrypted(self, tls: TlsChannel) -> None:
+        """Send the output of the handshake, and the request once that is complete."""
+        if tls.is_ready:
+            try:
+                tls.encrypt(b"".join(self._request))
+            except ssl.SSLError as error:
+                self.fail(error)
+                return
             self._request = ()
         self._send([*self._unsent, tls.take_output()])
 

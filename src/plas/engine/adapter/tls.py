@@ -13,24 +13,29 @@ def load_context() -> ssl.SSLContext:
 
 
 class TlsChannel:
-    """Its methods raise `ssl.SSLError`. `take_output` returns what they have left to send."""
+    """`encrypt` and `decrypt` raise `ssl.SSLError`. `take_output` returns what is left to send."""
 
     def __init__(self, hostname: str) -> None:
         self._input, output = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = load_context().wrap_bio(self._input, output, server_hostname=hostname)
         self.encrypt = self._tls.write
         self.take_output = output.read
+        self.is_ready = False
+        """The handshake is complete."""
         self.is_closed = False
         """The server has ended its output."""
 
-    def continue_handshake(self, data: bytes) -> bool:
-        """Return whether the handshake is complete."""
+    def continue_handshake(self, data: bytes) -> ssl.SSLError | None:
+        """Return any error. OpenSSL computes the keys without the GIL."""
         self._input.write(data)
         try:
             self._tls.do_handshake()
+            self.is_ready = True
         except ssl.SSLWantReadError:
-            return False
-        return True
+            pass
+        except ssl.SSLError as error:
+            return error.with_traceback(None)
+        return None
 
     def decrypt(self, data: bytes) -> bytes:
         records, source, read_record = [], self._input, self._tls.read
