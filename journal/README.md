@@ -88,6 +88,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [stream-reads](stream-reads.md): the output path of a streamed call.
 - [stream-cost](stream-cost.md): the remaining CPU time of a streamed call.
 - [stream-time](stream-time.md): where a streamed call's CPU time and first token go, and what limits them.
+- [stream-relay](stream-relay.md): how previews pass a shard unread, and what else was tried for the last tenth of a stream's CPU time.
 - [commit-interval](commit-interval.md): the spacing of commits.
 - [commit-path](commit-path.md): a shorter commit path.
 - [commit-pipeline](commit-pipeline.md): pipelined commits.
