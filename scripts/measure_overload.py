@@ -1,4 +1,4 @@
-"""Measure the default policy under overload, in the simulator. docs/overload.md has the results.
+"""Measure the default policy under overload, in the simulator. journal/admission.md has results.
 
 `burst` offers each load for five hours, to see whether it is steady. In a second run it offers
 twice the load for 600 s, and half of it afterwards. `tenant` counts rejections while one tenant
