@@ -151,8 +151,9 @@ def test_waiting_program_has_a_row_in_the_batch_tables(harness, capacity):
 def test_rejection_of_a_batch_program_is_no_overload(harness, capacity):
     [error] = submit(harness, "p", waits_for_admission=False)
     assert (error.code, error.retry_after_s) == ("program_rejected", 15.0)
-    load = harness.get_stats().load
-    assert (load.state, load.rejection_counts) == ("serving", {"batch_capacity": 1})
+    stats = harness.get_stats()
+    assert (stats.load.state, stats.load.rejection_counts) == ("serving", {"batch_capacity": 1})
+    assert stats.counters["batch_programs_rejected"] == 1
 
 
 @pytest.mark.parametrize("loses_gateway", [False, True])

@@ -175,9 +175,12 @@ class TenantRejections(msgspec.Struct, gc=False):
     """Rejected requests by reason, retries included."""
     last_unix_s: float = 0.0
     """The time of the latest one."""
+    batch_program_count: int = 0
+    """The part of `program_count` in the batch class."""
 
     def add(self, other: Self) -> None:
         self.program_count += other.program_count
+        self.batch_program_count += other.batch_program_count
         self.last_unix_s = max(self.last_unix_s, other.last_unix_s)
         for reason, count in other.request_counts.items():
             self.request_counts[reason] = self.request_counts.get(reason, 0) + count
@@ -196,6 +199,7 @@ class FirstRejection(msgspec.Struct, array_like=True, gc=False):
     unix_s: float
     tenant: str
     program_hash: int
+    is_batch: bool = False
 
 
 class RejectionReport(msgspec.Struct, gc=False):
@@ -439,5 +443,6 @@ class Counters(msgspec.Struct, gc=False):
     service_us: int = 0
     commits: int = 0
     batch_programs_admitted: int = 0
+    batch_programs_rejected: int = 0
     batch_calls_completed: int = 0
     batch_service_us: int = 0

@@ -69,12 +69,14 @@ class RejectionHistory:
                 for tenant, rejections in tenants.items():
                     get_tenant_entry(totals, tenant, TenantRejections).add(rejections)
         program_counts = Counter(
-            rejection.tenant
+            (rejection.tenant, rejection.is_batch)
             for cell, rejection in self._programs.values()
             if (cells is None or cell in cells) and rejection.unix_s > now - REJECTION_WINDOW_S
         )
-        for tenant, count in program_counts.items():
-            get_tenant_entry(totals, tenant, TenantRejections).program_count += count
+        for (tenant, is_batch), count in program_counts.items():
+            entry = get_tenant_entry(totals, tenant, TenantRejections)
+            entry.program_count += count
+            entry.batch_program_count += count * is_batch
         return totals
 
     def has_gaps(self, shards: list[ObservedShard], now: float) -> bool:

@@ -120,6 +120,7 @@ class PoolStatistics:
 
     def record_rejection(self, program: Program, reason: str, is_first: bool, now: float) -> None:
         self._counters.programs_rejected += 1
+        self._counters.batch_programs_rejected += program.is_batch
         self.rejection_counts[reason] += 1
         self.rejected_program_count += is_first
         self.rejection_log.add_request(program, reason, is_first, now / self.time_scale)

@@ -34,7 +34,9 @@ class RejectionLog:
         tenant.last_unix_s = now
         if is_first:
             program_hash = hash_program(program.tenant, get_public_id(program.program_id))
-            self._first_rejections.append(FirstRejection(now, program.tenant, program_hash))
+            self._first_rejections.append(
+                FirstRejection(now, program.tenant, program_hash, program.is_batch)
+            )
 
     def list_tenants(self, now: float) -> list[str]:
         """Return the tenants with a rejection in the window, the most recent interval's first."""

@@ -55,9 +55,10 @@ function drawTotals(overview) {
   const hitRate = formatPercent(promptTokens ? sumSamples("cached_tokens") / promptTokens : null);
   const utilization = markRatio(formatPercent(summary.utilization), summary.has_partial_utilization);
   const missing = summary.missing_engine_count ? `, ${formatTotal(summary, summary.missing_engine_count)} missing` : "";
-  const describeEngines = (count, text) => (count ? `, ${formatCount(count)} ${text}` : "");
-  const slow = describeEngines(overview.engines.state_counts.slow, "slow");
-  const failing = describeEngines(overview.engines.rows.filter((row) => row.error_count).length, "with errors");
+  const describePart = (count, text) => (count ? `, ${formatCount(count)} ${text}` : "");
+  const slow = describePart(overview.engines.state_counts.slow, "slow");
+  const failing = describePart(overview.engines.rows.filter((row) => row.error_count).length, "with errors");
+  const rejectedBatchCount = sumField(overview.tenants.map((row) => row.rejections), "batch_program_count");
   const totals = [
     ["Engines serving", formatTotal(summary, summary.engine_count), describeHeadroom(summary) + missing + slow + failing],
     ["Utilization", summary.engine_count === null ? UNKNOWN : utilization,
@@ -69,7 +70,7 @@ function drawTotals(overview) {
     ["Calls completed", markCount(callCount, isPartial.call_count), "all time"],
     ["Cache hit rate", markRatio(hitRate, hasSampleGaps), period],
     ["Programs rejected", formatTotal(summary, countRejectedPrograms(overview), isPartial.rejections),
-      `last ${formatDuration(windows.rejections)}`],
+      `last ${formatDuration(windows.rejections)}${describePart(rejectedBatchCount, "batch")}`],
     ["Attempts lost", formatTotal(summary, lostCount, hasSampleGaps), period],
   ];
   getElement("totals").replaceChildren(...totals.map(([label, value, note]) => createElement("div", {},
