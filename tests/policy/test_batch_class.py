@@ -105,6 +105,17 @@ def test_interactive_backlog_stops_the_admission_of_batch_programs():
     assert fleet.policy.check_admission("batch", False, 5, is_batch=True).reason == "batch_capacity"
 
 
+@pytest.mark.parametrize(("queued_count", "is_started"), [(5, True), (8, False)])
+def test_long_interactive_queue_stops_new_batch_programs(queued_count, is_started):
+    fleet = PlasFleet(1)
+    fleet.submit_call("interactive", 70_000)
+    for index in range(queued_count):
+        fleet.submit_call(f"long{index}", 1000, service_us=LONG_PROGRAM_US)
+    fleet.run_pass(5)
+    assert (fleet.policy.check_admission("batch", False, 5, is_batch=True) is None) == is_started
+    assert (submit_batch_call(fleet, "b", 1000) in fleet.bound_engines) == is_started
+
+
 def test_only_a_few_batch_programs_are_admitted_while_none_can_start():
     fleet = PlasFleet(1)
     fleet.submit_call("interactive", 99_000)
@@ -180,14 +191,14 @@ def test_batch_calls_leave_step_time_for_their_outputs():
     decode_s = (
         len(submit_reasoning_calls(fleet, "b")) * cost_model.compute_decode_ps(51_000, 1) / 1e12
     )
-    assert decode_s / cost_model.step_overhead_s == pytest.approx(1.6, abs=0.1)
+    assert decode_s / cost_model.step_overhead_s == pytest.approx(1.5, abs=0.1)
 
 
-def build_fleet_with_history(batch_load):
-    fleet = PlasFleet(1)
+def build_fleet_with_history(batch_load, engine_count=1):
+    fleet = PlasFleet(engine_count)
     for index in range(1, 2001):
         call = submit_batch_call(fleet, f"earlier{index}", 100)
-        fleet.add_service(call.program, int(batch_load * 10e6))
+        fleet.add_service(call.program, int(batch_load * engine_count * 10e6))
         fleet.finish_call(call)
         fleet.remove_program(call.program)
         fleet.run_pass(10 * index)
@@ -230,7 +241,7 @@ def test_first_call_with_a_small_prompt_passes_only_recent_larger_ones(delay_s, 
     assert list(fleet.bound_engines)[-2:] == ([small, large] if is_small_first else [large, small])
 
 
-@pytest.mark.parametrize(("batch_load", "step_ratio"), [(0.1, 2.53), (0.21, 2.69), (0.3, 2.85)])
+@pytest.mark.parametrize(("batch_load", "step_ratio"), [(0.1, 2.43), (0.21, 2.64), (0.3, 2.85)])
 def test_step_limit_rises_with_the_long_term_load_of_batch_programs(batch_load, step_ratio):
     fleet = build_fleet_with_history(batch_load)
     successor = PlasFleet(1)

@@ -41,7 +41,7 @@ MIN_ATTEMPT_S = 8.0
 """An engine keeps a request for at least this long before it returns the request to the shard."""
 RESERVED_CACHE_SHARE = 0.28
 """Background requests leave this share of the cache to the contexts of programs between calls."""
-BATCH_RESERVED_CACHE_SHARE = 0.2
+BATCH_RESERVED_CACHE_SHARE = 0.12
 """The same for batch requests, which would otherwise find no cache at a peak."""
 TOKEN_DELAY_S = 0.006
 MAX_SIZE_DELAY_S = 90.0

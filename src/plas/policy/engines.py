@@ -53,6 +53,8 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
     is_usable: bool = False
     is_reserved: bool = False
     """It takes only calls without slack and with a short prefill, and promoted calls."""
+    is_batch_engine: bool = False
+    """Its steps can be too long for a call without slack."""
     slot_count: int = 1
     overhead_s: float = 0.0
     sequence_s: float = 0.0
@@ -202,7 +204,7 @@ class EnginePool:
         self.has_slow_links = False
         self.call_count = self.prompt_tokens = 0
         """The totals of the shard's queued and bound calls, without batch calls."""
-        self._batch_call_count = 0
+        self.batch_call_count = 0
         self._min_context_tokens = 0
         self._measured_terms: list[StepTerms] = []
         self._cursor = 0
@@ -233,7 +235,7 @@ class EnginePool:
     def count_call(self, call: OpenCall, change: int) -> None:
         """Add `call` to the totals, or remove it if `change` is -1."""
         if call.program.is_batch:
-            self._batch_call_count += change
+            self.batch_call_count += change
         else:
             self.call_count += change
             self.prompt_tokens += change * call.prompt_tokens
@@ -244,7 +246,7 @@ class EnginePool:
 
     def bound_slot_wait_s(self) -> float:
         """Return the wait for a slot of a server that cannot preempt, behind all open calls."""
-        call_count = self.call_count + self._batch_call_count
+        call_count = self.call_count + self.batch_call_count
         waits_s = (
             load.blocked_s * math.ceil(call_count / (load.fraction * load.slot_count))
             for load in self.loads

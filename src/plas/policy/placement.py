@@ -133,9 +133,14 @@ class Placement:
         deadline_load = (
             DEADLINE_LOAD if priority_class is FOREGROUND and call.parent_tokens else 0.0
         )
+        is_urgent = priority_class is FOREGROUND and priority.slack_s < DEADLINE_SLACK_S
         best, best_cost_s = None, math.inf
         for load in self._list_candidates(call, matches, priority_class):
             cost_s = load.step_s
+            if load.is_batch_engine and is_urgent:
+                cost_s = max(
+                    load.compute_total_step_s(), priority.slowdown_target * load.overhead_s
+                )
             if deadline_load:
                 cost_s += deadline_load * load.deadline_weight * load.overhead_s
             if load in matches:

@@ -148,7 +148,8 @@ class PlasPolicy:
         self, tenant: str, is_retry: bool, now: float, is_batch: bool = False
     ) -> Rejection | None:
         if is_batch:
-            return self._batch_admission.check_new_program(tenant)
+            is_paused = self._spare_placement.has_interactive_backlog()
+            return self._batch_admission.check_new_program(tenant, is_paused)
         state = self._tenants.ensure_tenant(tenant)
         if self._promotions.costs.shard_count > 1:
             self._admission.total_speed = self._predict_speed()
@@ -388,6 +389,7 @@ class PlasPolicy:
         if not self._queue.call_count and self._admission.has_light_load():
             self._tenants.clear_pending_service()
         self._contexts.decay_counts(self._monitor.update_scale(now))
+        self._spare_placement.update_engines()
         self._placement.queued_count = self._queue.call_count
         self._placement.due_count = self._queue.count_foreground_calls(max_key=now)
         self._placement.update_engines(now)

@@ -5,6 +5,7 @@ journal/spare-capacity.md has what each rule gains.
 
 import math
 
+from plas.policy.batch_engines import BatchEngines
 from plas.policy.batching import SLACK_HORIZON_STEPS, compute_size_delay_s
 from plas.policy.call_queue import CallQueue
 from plas.policy.contexts import get_program_state, predict_output_tokens
@@ -12,13 +13,13 @@ from plas.policy.engines import EngineLoad, EnginePool, Restriction
 from plas.policy.load_monitor import LoadMonitor
 from plas.policy.parameters import PlasParameters
 from plas.policy.prefix_index import PrefixIndex
-from plas.policy.tenants import Tenant
+from plas.policy.tenants import RECENT_S, Tenant
 from plas.policy.views import OpenCall
 from plas.protocol.priority import BATCH, EXCESS, Priority, PriorityClass
 
 RESERVED_SLOT_SHARE = 1 / 16
 """Streams leave this share of a real server's slots free, because they cannot be aborted."""
-STEP_MARGINS = {BATCH: (0.1, 0.42), EXCESS: (0.15, 1.42)}
+STEP_MARGINS = {BATCH: (0.0, 0.42), EXCESS: (0.15, 1.42)}
 STORE_BATCH_MARGIN = -0.6
 """These calls may lengthen steps by this many overheads beyond `slowdown_target`. The margin rises
 with the class's intensity, which goes from 0 to 1 within one of the next two ranges."""
@@ -30,17 +31,26 @@ EXCESS_SHARES = (0.6, 0.85)
 HELD_MARGIN = 0.4
 """A first or cached batch call binds up to this far beyond its step limit, and its engine holds it
 until a step has room. An engine knows its steps better, and keeps the context meanwhile."""
+LONG_STEP_MARGIN = 2.0
+"""The same on a batch engine. Without a call that lacks slack, it starts these calls at once."""
+UNPACED_MARGIN = 1.2
+FREE_FOREGROUND_LOAD = 0.15
+"""The batch's highest margin falls by the first value times the foreground load above the second,
+because no step limit paces foreground prefills."""
 MIN_STEP_RATIO = 1.2
 MAX_WATERMARK = 1.0
 """A program's first call can fill the cache. It is often the last, and has nothing to lose."""
 CACHED_CONTEXT_WEIGHT = 12
 """A cached call can exceed `restore_watermark` by this multiple of its own share of the cache.
 Small contexts are thus paused first, and large ones seldom need a recompute."""
-CACHED_MARGIN = 0.3
-RESTORE_MARGIN = 0.12
+CACHED_MARGIN = 0.5
+RESTORE_MARGIN = 0.22
 MAX_QUEUED_COUNT = 4
 """At full intensity, the watermarks of cached and uncached batch calls are higher by these shares.
 They fall again as up to this many interactive calls per engine wait."""
+BACKLOG_QUEUED_COUNT = 6
+"""With more interactive calls queued per engine, only cached batch calls bind, and no batch program
+is admitted."""
 FIRST_CALL_KEY = -1e11
 """Its sum with any time is below every attained service."""
 MAX_OUTPUT_SHARE = 0.4
@@ -49,6 +59,11 @@ STORE_HEADROOM = 0.34
 """Over a store, these calls stay this far below `restore_watermark`."""
 MAX_DEADLINE_WEIGHT = 0.25
 """Over a store, they avoid an engine above this, whose calls have little slack."""
+
+
+def _compute_intensity(share: float, share_range: tuple[float, float]) -> float:
+    low, high = share_range
+    return min(max((share - low) / (high - low), 0.0), 1.0)
 
 
 class SparePlacement:
@@ -61,10 +76,27 @@ class SparePlacement:
         self._queue = queue
         self._monitor = monitor
         self._prefixes = prefixes
+        self._batch_engines = BatchEngines(pool)
         self.set_parameters(PlasParameters(), has_store=False)
 
     def set_parameters(self, parameters: PlasParameters, has_store: bool) -> None:
         self._parameters, self._has_store = parameters, has_store
+
+    def update_engines(self) -> None:
+        monitor, intensity = self._monitor, 0.0
+        if self._pool.batch_call_count and not self._has_store:
+            intensity = _compute_intensity(monitor.compute_batch_load(), BATCH_LOADS)
+        foreground_rate = monitor.tenants.total.foreground_us / 1e6 / RECENT_S
+        self._batch_engines.update_engines(
+            intensity,
+            foreground_rate / monitor.admission.total_speed,
+            self._parameters.slowdown_target + STEP_MARGINS[BATCH][1],
+        )
+
+    def has_interactive_backlog(self) -> bool:
+        """Return whether the engine time of a new batch program would delay interactive calls."""
+        is_long = self._queue.call_count > BACKLOG_QUEUED_COUNT * len(self._pool.loads)
+        return is_long and self._queue.has_unrestricted_calls()
 
     def build_priority(self, priority_class: PriorityClass, tenant: Tenant) -> Priority:
         step_ratio, weight = (
@@ -104,6 +136,8 @@ class SparePlacement:
             return None
         if self._can_return(call, cached, priority_class):
             return cached
+        if priority_class is BATCH and self.has_interactive_backlog():
+            return None
         pool = self._pool
         matches = {} if call.parent_tokens else self._prefixes.match_prompt(call.prompt)[0]
         holders = [load for load in matches if load.is_usable and pool.is_eligible(call, load)]
@@ -125,15 +159,16 @@ class SparePlacement:
         )
 
     def _compute_intensity(self, priority_class: PriorityClass, tenant: Tenant) -> float:
-        low, high = BATCH_LOADS if priority_class is BATCH else EXCESS_SHARES
-        share = (
-            self._monitor.compute_batch_load() if priority_class is BATCH else tenant.usage_share
-        )
-        return min(max((share - low) / (high - low), 0.0), 1.0)
+        if priority_class is BATCH:
+            return _compute_intensity(self._monitor.compute_batch_load(), BATCH_LOADS)
+        return _compute_intensity(tenant.usage_share, EXCESS_SHARES)
 
     def _compute_step_ratio(self, priority_class: PriorityClass, tenant: Tenant) -> float:
         low, high = STEP_MARGINS[priority_class]
-        margin = low + (high - low) * self._compute_intensity(priority_class, tenant)
+        if priority_class is BATCH:
+            foreground_load = self._batch_engines.foreground_load
+            high -= UNPACED_MARGIN * max(foreground_load - FREE_FOREGROUND_LOAD, 0.0)
+        margin = low + max(high - low, 0.0) * self._compute_intensity(priority_class, tenant)
         if self._has_store and priority_class is BATCH:
             margin = STORE_BATCH_MARGIN
         return max(self._parameters.slowdown_target + margin, MIN_STEP_RATIO)
@@ -152,7 +187,8 @@ class SparePlacement:
             return step_s, watermark - STORE_HEADROOM
         intensity = self._compute_intensity(BATCH, tenant) if priority_class is BATCH else 0.0
         # An engine holds calls by its present steps, which long outputs still lengthen.
-        held_s = intensity * max(HELD_MARGIN * load.overhead_s - growth_s, 0.0)
+        margin = LONG_STEP_MARGIN if self._batch_engines.allows_long_steps(load) else HELD_MARGIN
+        held_s = intensity * max(margin * load.overhead_s - growth_s, 0.0)
         if not call.program.attained_service_us:
             return step_s + held_s, MAX_WATERMARK
         intensity *= max(1 - self._queue.call_count / len(self._pool.loads) / MAX_QUEUED_COUNT, 0.0)
