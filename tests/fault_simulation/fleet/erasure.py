@@ -11,7 +11,12 @@ from msgspec.structs import replace
 from tests.fault_simulation.fleet.agents import read_output_text
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.fleet.http_client import HttpClient
-from tests.fault_simulation.fleet.models import MAIN_ALIAS, ModelFleetScenario
+from tests.fault_simulation.fleet.models import (
+    MAIN_ALIAS,
+    ModelDeployment,
+    ModelFleetScenario,
+    configure_models,
+)
 from tests.fault_simulation.fleet.scenario import FAULT_DURATION_S
 from tests.fault_simulation.fleet.servers import ServerFleetScenario
 
@@ -171,8 +176,17 @@ class ErasureMixin:
         self._run_clients(agent.check_calls(*arguments) for agent in self._deleting_agents)
 
 
+class RestorableDeployment(ModelDeployment):
+    """As in `plas up`, a model gets engines even if a reload has added it during the backup."""
+
+    def __init__(self, simulation, data_directory, identity, config, first_port):
+        if identity.is_restored:
+            identity, config = configure_models(identity, config, config.models)
+        super().__init__(simulation, data_directory, identity, config, first_port)
+
+
 class ModelErasureScenario(ErasureMixin, ModelFleetScenario):
-    pass
+    deployment_type = RestorableDeployment
 
 
 class ServerErasureScenario(ErasureMixin, ServerFleetScenario):
