@@ -200,9 +200,9 @@ class LogWriter:
                 if key not in transaction.admitted_keys or SESSION_SEPARATOR in key:
                     batch.programs.append((key, ProgramStatus.LIVE, b""))
                 entries.append(_build_snapshot_entry(program))
-        for key, erased_calls in transaction.erased_calls.items():
-            batch.dropped_prompts += [(key, call.index) for call in erased_calls]
-            batch.dropped_results += [call.result_id for call in erased_calls]
+        for key, erased in transaction.erased_calls.items():
+            batch.dropped_prompts += [(key, summary.index) for summary in erased]
+            batch.dropped_results += [summary.result_id for summary in erased]
         if (rows := transaction.moved_rows) is not None:
             batch.programs += [
                 (key, *row) for key, row in rows.programs.items() if key not in transaction.programs
