@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 
 from .fleet import MOCK_MODELS, SIMULATED_MODELS
-from .mock_server import extend_digest, hash_text
+from .mock_server import build_arguments, build_reasoning, extend_digest, hash_text
 from .record import Index, compute_service_us, get_error_code, get_program_key, is_rejected
 
 GRANT_US = 250_000
@@ -138,9 +138,11 @@ class Checker(Index):
             self.require(
                 "Stream ends in a result or an error", event["is_done"] or "error" in event, event
             )
-        if "final_text" in event:
+        if "final_texts" in event:
             self.require(
-                "Stream deltas equal the final event", event["final_text"] == event["text"], event
+                "Stream deltas equal the final event",
+                event["final_texts"].items() <= event.items(),
+                event,
             )
 
     def check_native_reply(self, event):
@@ -221,8 +223,20 @@ class Checker(Index):
         runs = self.runs[operation]
         is_one_run = len(set(run_ids)) == 1 and (run_ids[0] in runs or (run_ids[0] == "g" and runs))
         self.require("Stream text is one run's output for this call", is_one_run, event)
+        if event["api"]:
+            arguments = build_arguments(run_ids[0]) * bool(event["tool_ids"])
+            is_equal = event["reasoning"] == build_reasoning(operation, run_ids[0]) and (
+                arguments == event["arguments"]
+                if is_whole
+                else arguments.startswith(event["arguments"])
+            )
+            self.require("Stream reasoning and arguments are those of the text", is_equal, event)
         self.require("Models: the named model wrote the text", labels[0][13:] == model, event)
-        if digest and not self.is_restored(event):  # Its parent can have run again.
+        is_stored_history = event["api"] in (None, "responses")
+        is_restored = (
+            self.is_restored(event) or event.get("conversation") in self.restored_conversations
+        )
+        if digest and not (is_stored_history and is_restored):  # An ancestor can have run again.
             self.require(
                 "The server got the client's conversation", labels[0][:12] == digest, event
             )

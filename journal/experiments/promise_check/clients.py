@@ -17,6 +17,11 @@ TOOLS = {
     "responses": {"type": "function"} | FUNCTION,
     "messages": {"name": "run", "input_schema": {"type": "object"}},
 }
+RESPONSE_DELTAS = {
+    "response.output_text.delta": "text",
+    "response.reasoning_text.delta": "reasoning",
+    "response.function_call_arguments.delta": "arguments",
+}
 SESSION_HEADER = "X-Session-Id"
 
 
@@ -34,19 +39,34 @@ def parse_event(api, event, reply):
             part = choice.get("delta") or choice.get("message") or {}
             reply["text"] += part.get("content") or ""
             reply["tool_ids"] += [c["id"] for c in part.get("tool_calls") or () if c.get("id")]
+            reply["reasoning"] += part.get("reasoning_content") or ""
+            for call in part.get("tool_calls") or ():
+                reply["arguments"] += call["function"].get("arguments") or ""
             reply["is_done"] |= bool(choice.get("finish_reason"))
     elif api == "messages":
         for block in event.get("content") or [event.get("content_block") or event.get("delta", {})]:
             reply["text"] += block.get("text", "")
+            reply["reasoning"] += block.get("thinking", "")
+            reply["arguments"] += block.get("partial_json", "")
+            if block.get("input"):
+                reply["arguments"] += json.dumps(block["input"], separators=(",", ":"))
             reply["tool_ids"] += [block["id"]] if block.get("type") == "tool_use" else []
         reply["is_done"] |= kind in ("message", "message_stop")
-    elif kind == "response.output_text.delta":
-        reply["text"] += event["delta"]
+    elif kind in RESPONSE_DELTAS:
+        reply[RESPONSE_DELTAS[kind]] += event["delta"]
     elif kind in ("", "response.completed", "response.incomplete"):
-        output, reply["is_done"] = envelope["output"], True
+        output, reply["is_done"] = (
+            envelope["output"],
+            envelope["status"].endswith(("complete", "completed")),
+        )
         reply["tool_ids"] = [item["call_id"] for item in output if "call_id" in item]
-        text = "".join(part["text"] for item in output for part in item.get("content", ()))
-        reply["final_text" if kind else "text"] = text
+        parts = [part for item in output for part in item.get("content") or ()]
+        texts = {
+            "text": "".join(part["text"] for part in parts if part["type"] == "output_text"),
+            "reasoning": "".join(part["text"] for part in parts if part["type"] != "output_text"),
+            "arguments": "".join(item.get("arguments", "") for item in output),
+        }
+        reply |= {"final_texts": texts} if kind else texts
 
 
 def build_input(api, text, tool_id):
@@ -98,7 +118,15 @@ class Clients:
         self, tenant, method, path, body=None, headers=None, timeout_s=14, **labels
     ):
         api, headers = labels.setdefault("api", None), headers or {}
-        reply = {"status": 0} | ({"text": "", "tool_ids": [], "is_done": False} if api else {})
+        reply = {"status": 0}
+        if api:
+            reply |= {
+                "text": "",
+                "reasoning": "",
+                "arguments": "",
+                "tool_ids": [],
+                "is_done": False,
+            }
         started_at, gateway = time.time(), self.random.choice(self.fleet.list_nodes("gw"))
         total_s = timeout_s if timeout_s < 3 else None
         try:

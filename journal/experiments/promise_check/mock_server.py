@@ -29,6 +29,14 @@ def extend_digest(digest, role, text_digest):
     return hash_text(f"{digest} {role} {text_digest}")
 
 
+def build_reasoning(operation, mark):
+    return " ".join(f"r{index}.{mark}" for index in range(6 * (operation % 3 == 1)))
+
+
+def build_arguments(mark):
+    return json.dumps({"mark": mark, "values": list(range(8))}, separators=(",", ":"))
+
+
 def get_text(message):
     content = message.get("content") or ""
     return content if isinstance(content, str) else "".join(p.get("text", "") for p in content)
@@ -114,6 +122,13 @@ class MockServer:
                 await response.prepare(request)
             await asyncio.sleep(PREFILL_TOKEN_S * (prompt_tokens - cached_tokens))
             self.cache.update(prefixes)
+            mark = "g" if is_greedy else run
+            reasoning = build_reasoning(operation, mark)
+            for token in re.findall(" ?[^ ]+", reasoning):
+                await asyncio.sleep(2 * TOKEN_INTERVAL_S)
+                token_count += 1
+                if is_stream:
+                    await send_delta({"reasoning_content": token})
             has_error = operation and random.random() < ERROR_PROBABILITY
             error_index, step = (
                 random.randrange(count) if has_error else None,
@@ -134,20 +149,28 @@ class MockServer:
                     await send_chunk(error)
                     return response
                 label = f" {index}" if index else f"{digest}-{self.model}"
-                tokens.append(f"{label}.{'g' if is_greedy else run}")
+                tokens.append(f"{label}.{mark}")
                 token_count += 1
                 if time.time() - logged_at > 0.5:
                     logged_at = time.time()
                     write_log("progress")
                 if is_stream:
                     await send_delta({"content": tokens[-1]})
-            message, outcome = {}, "completed"
-            if has_tool and body.get("tools"):
-                function, token_count = {"name": "run", "arguments": "{}"}, token_count + 1
-                message["tool_calls"] = [
-                    {"index": 0, "id": f"call_m{run}", "type": "function", "function": function}
-                ]
-            finish_reason = "tool_calls" if message else "stop"
+            message = {"reasoning_content": reasoning} if reasoning and not is_stream else {}
+            if has_tool := has_tool and body.get("tools"):
+                arguments, token_count = build_arguments(mark), token_count + 1
+                function = {"name": "run", "arguments": "" if is_stream else arguments}
+                call = {"index": 0, "id": f"call_m{run}", "type": "function", "function": function}
+                if is_stream:
+                    await send_delta({"tool_calls": [call]})
+                    for fragment in re.findall(".{1,9}", arguments):
+                        await asyncio.sleep(2 * TOKEN_INTERVAL_S)
+                        call = {"index": 0, "function": {"arguments": fragment}}
+                        await send_delta({"tool_calls": [call]})
+                else:
+                    message["tool_calls"] = [call]
+            outcome = "completed"
+            finish_reason = "tool_calls" if has_tool else "stop"
             if not is_stream:
                 message |= {"role": "assistant", "content": "".join(tokens)}
                 choices = [{"index": 0, "message": message, "finish_reason": finish_reason}]

@@ -78,6 +78,10 @@ class Planter:
                 key[1][0] == "p"
                 and key not in checker.restored_programs
                 and len(calls) == 1
+                and all(
+                    v[0]["time_unix_s"] > checker.upgraded_at + 60
+                    for v in checker.attempts[key].values()
+                )
                 and (calls[0]["status"], calls[0]["model"]) == ("completed", "large")
                 and calls[0]["attempt_count"] == 1 + has_lost_attempt
             ):
@@ -215,8 +219,8 @@ DEFECTS = {
     "Rerun only after a fault or a preemption": lambda p: p.repeat_run(3),
     "Rerun overlaps only after a cut-off": lambda p: p.repeat_run(0.1),
     "Stream deltas equal the final event": lambda p: p.find_reply(
-        lambda e: "final_text" in e
-    ).update(final_text=""),
+        lambda e: "final_texts" in e
+    ).update(final_texts={"text": ""}),
     "Stream ends in a result or an error": lambda p: p.find_reply(is_stream).update(is_done=False),
     "Stream of a repeat is a prefix of the result": lambda p: p.append_copy(
         p.find_reply(is_stream), is_done=False, text="other.g"
@@ -224,8 +228,13 @@ DEFECTS = {
     "Stream text is one run's output for this call": lambda p: p.change_text(
         lambda text: text + "x"
     ),
+    "Stream reasoning and arguments are those of the text": lambda p: p.find_reply().update(
+        reasoning="other"
+    ),
     "Stream text is whole": lambda p: p.change_text(lambda text: text.rpartition(" ")[0]),
-    "The server got the client's conversation": lambda p: p.find_reply().update(digest="other"),
+    "The server got the client's conversation": lambda p: p.find_reply(
+        lambda e: e["api"] == "chat"
+    ).update(digest="other"),
     "Servers see their own tool call IDs": lambda p: p.find_run_start().update(
         foreign_tool_ids=["P-x"]
     ),

@@ -90,6 +90,11 @@ class Index:
             if fault["action"] == "restore":
                 self._remove_lost_history(fault)
         self.operations = self._group_by_operation(self.requests)
+        self.restored_conversations = {
+            event["conversation"]
+            for event in self.all_requests
+            if event["api"] and event["operation"] in self.restored_operations
+        }
         self.program_operations = defaultdict(set)
         for event in self.requests:
             self.program_operations[get_program_key(event)].add(event.get("operation"))
@@ -117,7 +122,9 @@ class Index:
                 keys.add(key := get_program_key(event))
                 if key not in intact_programs and not event.get("is_probe"):
                     lost_ids.add(id(event))
-        self.restored_programs |= dict.fromkeys(keys - intact_programs, start)
+        self.restored_programs = (
+            dict.fromkeys(keys - intact_programs, start) | self.restored_programs
+        )
         for operation, events in self._group_by_operation(self.requests).items():
             keys = {key for key in map(get_program_key, events) if key[1]}
             if keys and keys <= intact_programs:
