@@ -87,7 +87,11 @@ def compare_responses(direct, through_plas, model, text, streamed_count):
     deltas = [event for event in events if event.type == "response.output_text.delta"]
     assert describe_logprobs(entry for delta in deltas for entry in delta.logprobs) == expected
     assert get_logprobs(events[-1].response) == expected
-    assert through_plas.responses.retrieve(events[-1].response.id) == events[-1].response
+    response = events[-1].response
+    assert through_plas.responses.retrieve(response.id) == response
+    through_plas.responses.delete(response.id)
+    with pytest.raises(openai.NotFoundError):
+        through_plas.responses.retrieve(response.id)
 
 
 def request_text(client, arguments, call_id=""):
