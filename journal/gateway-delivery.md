@@ -77,3 +77,7 @@ its retry joins the call on another gateway. A started stream cannot move, and g
 A gateway that closes an idle connection can meet a request that nginx has just written to it. The
 gateway no longer closes a connection on which a request is arriving, and nginx sends the request
 again, which the join makes safe.
+
+A direct client has no such resend, and no server can close an idle connection without that race. A drain therefore keeps a connection until it
+has been idle for 6 s, by when httpx has dropped it, and ends it with `Connection: close` if a request comes. The first value, 0.5 s, covered
+only clients that send their next request at once, not an agent that runs a tool. The cost is a stop that takes up to 6 s.

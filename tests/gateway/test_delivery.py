@@ -4,7 +4,9 @@ import json
 import time
 from contextlib import closing
 from http.client import HTTPConnection
+from types import SimpleNamespace
 
+import httpx
 import pytest
 
 from plas.gateway import server
@@ -103,6 +105,29 @@ def test_drain_answers_the_request_that_follows_its_last_stream(scripted, monkey
             scripted.owner.send_call(submit, text="one two")
             assert response.read().endswith(b"data: [DONE]\n\n")
             time.sleep(PAUSE_S)
+    assert scripted.serving.result(TIMEOUT_S) is None
+
+
+@pytest.mark.parametrize("is_used", [False, True])
+def test_drain_keeps_a_connection_for_as_long_as_an_sdk_can_reuse_it(
+    scripted, monkeypatch, is_used
+):
+    started_at = time.monotonic() + 3600  # The fixture's own connection has expired by then.
+    clock = SimpleNamespace(monotonic=lambda: started_at)
+    monkeypatch.setattr(connection, "time", clock)
+    with closing(HTTPConnection("127.0.0.1", scripted.port, timeout=TIMEOUT_S)) as client:
+        client.connect()
+        if is_used:
+            client.request("GET", "/openapi.json")
+            client.getresponse().read()
+        wait_until(lambda: scripted.loop.call(scripted.gateway.server.expects_request))
+        clock.monotonic = lambda: started_at + httpx.Limits().keepalive_expiry
+        scripted.start_drain()
+        wait_until(lambda: scripted.gateway.server.is_draining)
+        time.sleep(PAUSE_S)
+        client.request("GET", "/openapi.json")
+        response = client.getresponse()
+        assert (response.status, response.will_close) == (200, True)
     assert scripted.serving.result(TIMEOUT_S) is None
 
 

@@ -20,9 +20,9 @@ PARSE_STEP_BYTES = 2048
 so this bounds the number of queued requests, and a request with a JSON body takes one step."""
 LINGER_S = 5
 """How long a client can go on sending after an error, before a reset may discard that error."""
-REUSE_TIMEOUT_S = 0.5
-"""A drain keeps a connection for this long after a response without `Connection: close`. Many
-clients send their next request at once, and it would fail if it crossed the close."""
+REUSE_TIMEOUT_S = 6.0
+"""A drain keeps an idle connection for this long, because a request that crosses the close fails.
+httpx and Node's `fetch`, which the vendors' SDKs use, reuse a connection for at most 5 s."""
 LARGE_READ_BYTES = 128 * 1024
 """After such a read, an upgraded connection waits for the next iteration of the event loop, which
 would otherwise handle megabytes of requests before it sends one of them or reads any reply."""
@@ -62,7 +62,7 @@ class HttpConnection(asyncio.Protocol):
         self._tls_output = bytearray()
         """Not yet passed to the transport. It is empty unless `_is_blocked`."""
         self._deadline_tick = server.tick + server.limits.idle_timeout_s
-        self._reuse_deadline = 0.0
+        self._reuse_deadline = time.monotonic() + REUSE_TIMEOUT_S
         self._write_deadline_tick = 0
         self._acknowledged_bytes = -1
         """At the last check of a client that had unsent output."""
@@ -200,7 +200,7 @@ class HttpConnection(asyncio.Protocol):
             self._transport.close()
 
     def expects_request(self) -> bool:
-        return self._upgraded_protocol is None and time.monotonic() < self._reuse_deadline
+        return self._parser is not None and time.monotonic() < self._reuse_deadline
 
     def has_open_request(self) -> bool:
         return self._exchange is not None or bool(self._parser and self._parser.received_bytes)
