@@ -86,6 +86,16 @@ scheduler it does not, because the gateway knows that its client has left withou
 Two of 16 runs of up to ten kills still ran a prompt twice. In the traced one, the retry had claimed the stored result just as its own
 client timed out. A claimed result now returns to the unclaimed ones in that case, as a new result already did.
 
+One later run on a loaded machine still ran 1 of 2,866 prompts twice. Its outage and hold together last about as long as the client's
+two timeouts, so a retry leaves when its result arrives. With random timeouts of 10 to 200 ms, and clients that read on after closing
+their sending side, 15 kills ran 10 of 1,325 prompts twice:
+
+| Reruns | Cause | Outcome |
+|---|---|---|
+| 5 | The gateway wrote the result before it saw the client's close | A limit |
+| 2 | It saw the close first, but the transport reports a lost connection one iteration of the event loop later, and discarded the write | Fixed: the close itself abandons the request |
+| 3 | Judging by their times, a retry claimed the result just before the kill. Its gateway never learned the call's ID, so could not report it | A limit of this design |
+
 ## Conversations that split
 
 - A tag and llama.cpp's ID exceed the 40 characters to which clients cut an ID. The engine host now replaces such an ID by a hash before

@@ -1,8 +1,9 @@
 import asyncio
 import json
 import re
+import selectors
 import socket
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from unittest.mock import MagicMock
 
 import pytest
@@ -231,6 +232,35 @@ def test_waiting_exchange_drops_its_body_and_learns_of_a_disconnect(server):
     assert server.loop.call(lambda: server.held_exchanges[0].body) == b""
     client.close()
     wait_until(lambda: not server.held_exchanges)
+
+
+def test_exchange_is_abandoned_before_the_next_event_after_its_clients_close(server):
+    """The next event can be a result, which must stay available to the client's retry."""
+    client = server.connect()
+    client.sendall(b"GET /hold HTTP/1.1\r\n\r\n")
+    wait_until(lambda: server.held_exchanges)
+
+    async def count_exchanges_at_next_event():
+        loop = asyncio.get_running_loop()
+        exchange_count = loop.create_future()
+
+        class Receiver(asyncio.Protocol):
+            def data_received(self, _data):
+                exchange_count.set_result(len(server.held_exchanges))
+
+        sender, receiver = socket.socketpair()
+        transport, _ = await loop.connect_accepted_socket(Receiver, receiver)
+        with sender, closing(transport):
+            await asyncio.sleep(0.01)  # The loop starts to poll `receiver`.
+            client.close()
+            server_socket = server.held_exchanges[0].connection.get_idle_socket()
+            with selectors.DefaultSelector() as selector:
+                selector.register(server_socket, selectors.EVENT_READ)
+                selector.select(TIMEOUT_S)
+            sender.send(b"result")
+            return await exchange_count
+
+    assert server.loop.run(count_exchanges_at_next_event()) == 0
 
 
 def test_taken_port_is_named_in_the_error(server):

@@ -57,7 +57,6 @@ class HttpConnection(asyncio.Protocol):
         """It shares the transport's file descriptor, and is detached before that can be reused."""
         self._is_processing_input = False
         self._is_reading = True
-        self._has_received_eof = False
         self._is_blocked = False
         self._tls_output = bytearray()
         """Not yet passed to the transport. It is empty unless `_is_blocked`."""
@@ -83,10 +82,7 @@ class HttpConnection(asyncio.Protocol):
         self.server.release_unsent_bytes(self)
         self._tls_output.clear()
         self._stop_parsing()
-        exchange, self._exchange = self._exchange, None
-        if exchange is not None:
-            exchange.connection = None
-            self.server.abandon_exchange(exchange)
+        self._abandon_exchange()
         if self._upgraded_protocol is not None:
             self._upgraded_protocol.connection_lost(exc)
             self._upgraded_protocol = None
@@ -123,7 +119,9 @@ class HttpConnection(asyncio.Protocol):
                 asyncio.get_running_loop().call_soon(self._update_reading)
 
     def eof_received(self) -> None:
-        self._has_received_eof = True
+        """The transport discards writes from now on, but calls `connection_lost` only later."""
+        self._stop_parsing()
+        self._abandon_exchange()
 
     def has_tls(self) -> bool:
         return self._transport.get_extra_info("sslcontext") is not None
@@ -239,6 +237,12 @@ class HttpConnection(asyncio.Protocol):
                 linger = struct.pack("ii", is_enabled, 0)
                 client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
 
+    def _abandon_exchange(self) -> None:
+        exchange, self._exchange = self._exchange, None
+        if exchange is not None:
+            exchange.connection = None
+            self.server.abandon_exchange(exchange)
+
     def _write_tls_output(self) -> None:
         while self._tls_output and not (self._is_blocked or self._transport.is_closing()):
             data = self._tls_output[:TLS_WRITE_BYTES]
@@ -253,8 +257,6 @@ class HttpConnection(asyncio.Protocol):
         return self.server.has_recently_stalled(age_ms / 1000)
 
     def _accept_input(self) -> None:
-        if self._has_received_eof:
-            self._stop_parsing()
         self._process_input()
         if self._input and self.server.is_over_buffer_limit(len(self._input)):
             self.abort()
