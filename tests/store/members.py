@@ -63,6 +63,11 @@ def connect_to(
     return psycopg.connect(host=HOST, port=port, user=role, autocommit=True, **options)
 
 
+async def wait_for_replay(connection: psycopg.Connection, lsn: str) -> None:
+    query = "SELECT 1 WHERE pg_last_wal_replay_lsn() >= %s"
+    await wait_until(lambda: connection.execute(query, [lsn]).rowcount)
+
+
 async def write_checkpoint(
     servers: StoreServers, primary: StoreProcess, standby: StoreProcess
 ) -> None:
@@ -71,8 +76,7 @@ async def write_checkpoint(
         connection.execute("CHECKPOINT")
         [(lsn,)] = connection.execute("SELECT pg_current_wal_flush_lsn()")
     with connect_to(servers, standby) as connection:
-        query = "SELECT 1 WHERE pg_last_wal_replay_lsn() >= %s"
-        await wait_until(lambda: connection.execute(query, [lsn]).rowcount)
+        await wait_for_replay(connection, lsn)
         connection.execute("CHECKPOINT")
 
 

@@ -20,6 +20,8 @@ from tests.store.members import (
     read_databases,
     read_status,
     wait_for_redundancy,
+    wait_for_replay,
+    write_checkpoint,
     write_unreplicated_wal,
 )
 from tests.store.servers import WAIT_TIMEOUT_S, StoreServers, wait_until
@@ -256,6 +258,39 @@ async def test_member_that_cannot_start_blocks_no_election_after_a_power_loss(se
         else:
             for path in directory.glob("pg_wal/" + "?" * 24):
                 path.write_bytes(bytes(path.stat().st_size))
+        for member in members:
+            member.start()
+        await writer.wait_for_commits()
+        await wait_for_redundancy(servers)
+
+
+async def test_interrupted_timeline_switch_blocks_no_election_after_a_power_loss(servers):
+    async with run_writer(create_store(servers.config, 0)) as writer:
+        primary, *standbys = members = await wait_for_redundancy(servers)
+        await writer.wait_for_commits()
+        for standby in standbys:
+            await write_checkpoint(servers, primary, standby)
+        with connect_to(servers, primary) as connection:
+            connection.execute("SELECT pg_switch_wal()")
+            [(lsn,)] = connection.execute(
+                "SELECT pg_logical_emit_message(true, '', repeat('x', 100000))"
+            )
+        for standby in standbys:
+            with connect_to(servers, standby) as connection:
+                await wait_for_replay(connection, lsn)
+                connection.execute("CHECKPOINT")  # A restart must now replay at least this far.
+        primary.kill()
+        await writer.wait_for_commits()
+        primary.start()
+        successor, *_ = await wait_for_redundancy(servers)
+        for member in members:
+            member.kill()
+        [standby] = (member for member in standbys if member is not successor)
+        paths = list(get_postgres_directory(standby).glob("pg_wal/" + "?" * 24))
+        timeline = max(paths).name[:8]
+        with min(path for path in paths if path.name.startswith(timeline)).open("r+b") as segment:
+            segment.seek(8192)
+            segment.write(bytes(8192))
         for member in members:
             member.start()
         await writer.wait_for_commits()

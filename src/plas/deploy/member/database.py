@@ -25,6 +25,7 @@ from plas.deploy.member.patroni import format_standby_names
 from plas.deploy.member.processes import MemberError, run_to_completion
 from plas.deploy.member.reaper import end_processes
 from plas.deploy.member.status import DatabaseStatus, Position
+from plas.deploy.member.timelines import repair_timeline_switch
 from plas.runtime.config import StoreMemberSettings
 from plas.runtime.files import sync_path
 from plas.store.postgres.replication import (
@@ -171,13 +172,7 @@ class Database:
         if server := self._find_server():  # Its reaper was killed.
             end_processes([server, *server.children()])
         self._pid_path.unlink(missing_ok=True)
-        # A member whose WAL has diverged cannot start once it has the history of a later timeline,
-        # and without a primary to rewind from it would be missing from the election.
-        paths = list((self._directory / "pg_wal").glob("[0-9A-F]*"))
-        last_timeline = max((path.name[:8] for path in paths if not path.suffix), default="F")
-        for path in paths:
-            if path.suffix == ".history" and path.stem > last_timeline:
-                path.unlink()
+        repair_timeline_switch(self._directory / "pg_wal")
 
     async def shut_down(self) -> None:
         if server := self._find_server():
