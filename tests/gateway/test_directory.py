@@ -51,6 +51,14 @@ async def connect_remote_cell(cell_count, map_request=None):
             has_unconfirmed_requests=lambda: cell.has_unconfirmed_requests,
             map_request=map_request,
         )
+        check_connections = cell.directory._check_connections
+
+        async def check_once_connected():
+            """The first check sends the second ping, unless it precedes the connection."""
+            await wait_until(cell.directory.is_connected)
+            await check_connections()
+
+        cell.directory._check_connections = check_once_connected
         task = asyncio.create_task(cell.directory.run())
         try:
             async with asyncio.timeout(20):
