@@ -46,7 +46,7 @@ def observe_policy():
     def record_release(policy, call, engine, report, now):
         times, bound_s = times_s[call.program.program_id], now - events_at.pop(call)
         if report is not None:
-            kind = "batch" if call.program.is_batch else "interactive"
+            kind = "batch" if call.program.record.is_batch else "interactive"
             new_tokens = call.prompt_tokens - call.parent_tokens
             tokens = max(report.prefill_tokens - new_tokens, 0)
             start_tokens = max(call.parent_tokens - tokens, 0)

@@ -15,7 +15,9 @@ def compute_reversed_priority(call, base_target, scale_us, queue_wait_s, now):
     if scale_us < math.inf:
         call = copy(call)
         call.program = copy(call.program)
-        call.program.attained_service_us = scale_us**2 / (1 + call.program.attained_service_us)
+        call.program.record.attained_service_us = scale_us**2 / (
+            1 + call.program.record.attained_service_us
+        )
     return compute_priority(call, base_target, scale_us, queue_wait_s, now)
 
 

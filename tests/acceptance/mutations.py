@@ -53,7 +53,7 @@ MUTATIONS = (
         "encode_record(call))",
         "encode_record(msgspec.structs.replace(call, text=call.text[::-1])))",
     ),
-    ("check_statuses", "scheduler/core/submission.py", "if program.is_finished or", "if"),
+    ("check_statuses", "scheduler/core/submission.py", "if program.record.is_finished or", "if"),
     ("check_private_cache", "gateway/prompts.py", "if self._is_private:", "if False:"),
 )
 # The same for `stock_clients`, with the message that it must print.

@@ -71,8 +71,8 @@ def test_simulated_turn_ends_its_program_and_the_next_one_inherits_its_engine(tm
 
     simulation.shard.waiters.add_call_waiter = record_program
     outcomes = simulation.run().outcomes
-    assert sorted(program.call_count for program in programs.values()) == CALL_COUNTS
-    assert all(program.has_ended for program in programs.values())
+    assert sorted(program.record.call_count for program in programs.values()) == CALL_COUNTS
+    assert all(program.record.has_ended for program in programs.values())
     assert [bool(item.inherited_engines) for item in programs.values()] == [0, 0, 1, 1]
     assert all(item.prefill_tokens == item.minimum_prefill_tokens for item in outcomes)
 

@@ -2,11 +2,18 @@
 
 from itertools import count
 
+from msgspec.structs import replace
+
 from plas.deploy.policies import create_policy
 from plas.protocol.engines import EngineSpec, Finished, Sampling
 from plas.protocol.segments import count_tokens, pack_segment
 from plas.protocol.settings import Limits, PolicySettings
-from plas.scheduler.state.entities import EngineHandle, OpenCall, PoolMember, Program
+from plas.scheduler.state.entities import (
+    EngineHandle,
+    OpenCall,
+    PoolMember,
+    create_program,
+)
 from plas.scheduler.state.records import CallRecord
 
 THRESHOLD_S = 120
@@ -43,9 +50,12 @@ class Fleet:
         self.commands.append(command)
 
     def add_program(self, program_id, tenant="t", age_s=0.0, last_engine="", **fields):
-        program = Program(program_id, tenant, program_id, self.now - age_s, self.now, **fields)
+        program = create_program(program_id, tenant, program_id, self.now)
+        program.record = replace(program.record, admitted_at=self.now - age_s, **fields)
         self.programs[program_id] = program
-        member = PoolMember(tenant, program_id, "m", program.attained_service_us, last_engine)
+        member = PoolMember(
+            tenant, program_id, "m", program.record.attained_service_us, last_engine
+        )
         program.members["m"] = member
         self.policy.add_program(program, member, self.now)
         return program
@@ -89,7 +99,7 @@ class Fleet:
         call.member.scheduled_count -= 1
 
     def add_service(self, program, service_us):
-        program.attained_service_us += service_us
+        program.record.attained_service_us += service_us
         program.get_member().service_us += service_us
 
     def remove_program(self, program):

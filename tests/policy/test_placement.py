@@ -244,7 +244,7 @@ def test_inferred_end_releases_a_context_unless_successors_extend_it(
         call = fleet.submit_call(f"p{index}", 2000, context=history)
         history = call.prompt if extends_history else b""
         fleet.finish_call(call)
-        call.program.has_ended = True
+        call.program.record.has_ended = True
         fleet.remove_program(call.program)
     assert fleet.list_releases() == expected_releases
 

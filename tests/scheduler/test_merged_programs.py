@@ -9,7 +9,7 @@ from plas.protocol.models import ModelEntry, ModelTable
 from plas.scheduler.core.merged_programs import hash_deleted_model, resolve_call_ids
 from plas.scheduler.core.submission import RequestError, build_duplicate_id, find_submitted_call
 from plas.scheduler.state.commits import encode_record
-from plas.scheduler.state.entities import PoolMember, Program
+from plas.scheduler.state.entities import PoolMember, create_program
 from plas.scheduler.state.records import CallSummary
 from tests.scheduler.shard_harness import Harness
 
@@ -28,7 +28,8 @@ def pools():
 
 def build_program(models, deleted_part_hashes=b""):
     """Each of `models` has a call `c0` of release 0.3.0, which stored no name."""
-    program = Program("t\0p", "t", "p", 0.0, 0.0, deleted_part_hashes=deleted_part_hashes)
+    program = create_program("t\0p", "t", "p", 0.0)
+    program.record.deleted_part_hashes = deleted_part_hashes
     for index, model in enumerate(models):
         call_id = build_duplicate_id("c0", model) if index else "c0"
         fields = (BODY_HASHES[model], 0, None, False, b"", b"", 0, (0, 0, 0))
@@ -45,7 +46,7 @@ def build_submit(call_id, name, body_hash=0, **fields):
 
 def test_moved_alias_selects_the_duplicate_in_its_former_model(pools):
     program = build_program(["small", "old"])
-    program.alias_models["main"] = "new"
+    program.record.alias_models["main"] = "new"
     request = resolve_call_ids(pools, program, GetCall(0, 0, "t", "p", "c0", model_name="main"))
     assert request.call_id == build_duplicate_id("c0", "old")
 
@@ -83,7 +84,7 @@ def test_deleted_call_keeps_an_alias_that_its_program_has_bound_again(pools):
     stored_by_release_4 = bytes.fromhex("405a285471fc4ac9")  # For the call c0 under the name main.
     hashes = hash_deleted_model("old", True) + hash_id("c0") + stored_by_release_4
     program = build_program(["new"], hashes)
-    program.alias_models["main"] = "new"
+    program.record.alias_models["main"] = "new"
     with pytest.raises(RequestError, match="deleted part"):
         resolve_call_ids(pools, program, GetCall(0, 0, "t", "p", "c0", model_name="main"))
     assert resolve_call_ids(pools, program, GetCall(0, 0, "t", "p", "c0", model_name="new"))

@@ -8,7 +8,7 @@ from plas.protocol.routing import build_program_key
 from plas.protocol.statistics import GetStats
 from plas.scheduler.server.stats_reply import build_stats
 from plas.scheduler.state import program_rows
-from plas.scheduler.state.entities import Program
+from plas.scheduler.state.entities import create_program
 
 
 def read_stats(harness, **fields):
@@ -23,7 +23,7 @@ def run_call(harness, call_id):
 
 
 def reject_program(harness, tenant):
-    program = Program(build_program_key(tenant, "p"), tenant, "p", harness.now, harness.now)
+    program = create_program(build_program_key(tenant, "p"), tenant, "p", harness.now)
     pool = harness.shard.pools.first
     harness.shard.statistics.record_rejection(
         program, pool.statistics, pool.model, "backlog", harness.now

@@ -238,7 +238,7 @@ class CallBinder:
     def _requeue_call(self, call: OpenCall, priority: Priority, now: float) -> None:
         key, expires_at = self.placement.compute_queue_key(call, priority, now)
         if (priority_class := priority.get_class()) in SPARE_CLASSES:
-            key = call.program.attained_service_us
+            key = call.program.record.attained_service_us
         self._queue.move_call(call, priority_class, key, expires_at)
 
     def _skip_call(self, call: OpenCall, priority: Priority, now: float) -> bool:

@@ -92,7 +92,7 @@ class CallQueue:
             return
         if priority_class is BACKGROUND:
             weight = get_program_state(call.member).tenant.settings.weight
-            key = call.program.attained_service_us / weight
+            key = call.program.record.attained_service_us / weight
         elif expires_at < math.inf:
             self._expiring_keys.push(call, expires_at)
         self._push_call(call, key)

@@ -150,7 +150,7 @@ def _extend_branch(
     if (parent := branches.pop(call.record.parent or "", None)) is not None:
         started_at, delay_s = parent.started_at, parent.delay_s + delay_s
     elif call.parent_tokens:  # A sibling has extended the parent, or the branch was forgotten.
-        started_at, delay_s = call.program.admitted_at, call.program.delay_s
+        started_at, delay_s = call.program.record.admitted_at, call.program.record.delay_s
     branches[call.record.call_id] = Branch(load, len(call.prompt), started_at, now, delay_s)
     if len(branches) > MAX_BRANCH_COUNT:
         del branches[next(iter(branches))]
@@ -187,9 +187,9 @@ class ContextTracker:
         self._first_prompt_ends: OrderedDict[bytes, None] = OrderedDict()
 
     def add_program(self, program: Program, member: PoolMember, tenant: Tenant) -> None:
-        counted_total_us = program.attained_service_us if member.service_us else 0
+        counted_total_us = program.record.attained_service_us if member.service_us else 0
         member.policy_state = state = ProgramState(
-            tenant, member.service_us, counted_total_us, program.is_batch
+            tenant, member.service_us, counted_total_us, program.record.is_batch
         )
         self._states[member.tenant, member.program_id] = state
 
@@ -212,7 +212,7 @@ class ContextTracker:
         state = self._states.pop((member.tenant, member.program_id))
         member.policy_state = None
         self.deactivate(state)
-        return self._successors.abandon_contexts(state) if program.has_ended else state.loads
+        return self._successors.abandon_contexts(state) if program.record.has_ended else state.loads
 
     def find_cached_engine(self, call: OpenCall, state: ProgramState) -> EngineLoad | None:
         if state.last_load is None:

@@ -123,7 +123,7 @@ class DeadlinePlacement(Placement):
         if spare_s > 0 and (due_at := started_at + 1 / (1 / spare_s + 1 / self._max_wait_s)) > now:
             return due_at, due_at
         service_us = get_program_state(call.member).predict_open_service_us()
-        service_s = (service_us + call.program.attained_service_us) / 1e6
+        service_s = (service_us + call.program.record.attained_service_us) / 1e6
         if (load := self._pool.least_loaded) is not None:
             stored_tokens = self._count_stored_tokens(call, now)
             service_s += load.predict_prefill_s(stored_tokens, call.prompt_tokens)

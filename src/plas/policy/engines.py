@@ -234,7 +234,7 @@ class EnginePool:
 
     def count_call(self, call: OpenCall, change: int) -> None:
         """Add `call` to the totals, or remove it if `change` is -1."""
-        if call.program.is_batch:
+        if call.program.record.is_batch:
             self.batch_call_count += change
         else:
             self.call_count += change

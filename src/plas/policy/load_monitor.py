@@ -90,9 +90,9 @@ class LoadMonitor:
         self, call: OpenCall, state: ProgramState, priority_class: PriorityClass
     ) -> None:
         """Load counts this model's service. The scale, like priority, counts that of all models."""
-        service_us, total_us = call.member.service_us, call.program.attained_service_us
+        service_us, total_us = call.member.service_us, call.program.record.attained_service_us
         new_us, tenant = service_us - state.counted_service_us, state.tenant
-        if call.program.is_batch:
+        if call.program.record.is_batch:
             self._batch_us += new_us
         else:
             self.demand.service_us += new_us

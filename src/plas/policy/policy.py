@@ -187,15 +187,15 @@ class PlasPolicy:
         return retry_after_s
 
     def add_program(self, program: Program, member: PoolMember, now: float) -> None:
-        tenants = self._monitor.batch_tenants if program.is_batch else self._tenants
+        tenants = self._monitor.batch_tenants if program.record.is_batch else self._tenants
         tenant = tenants.ensure_tenant(member.tenant)
         tenant.program_count += 1
         self._contexts.add_program(program, member, tenant)
         get_program_state(member).is_in_majority = tenants.has_majority(tenant)
-        if program.is_batch:
+        if program.record.is_batch:
             self._batch_admission.record_arrival(member.tenant)
         elif member.service_us and self._monitor.scale.scale_us == math.inf:
-            self._monitor.scale.add_restored_program(program.attained_service_us)
+            self._monitor.scale.add_restored_program(program.record.attained_service_us)
 
     def remove_program(self, program: Program, member: PoolMember, now: float) -> None:
         state = get_program_state(member)

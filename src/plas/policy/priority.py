@@ -126,14 +126,14 @@ def update_relaxation(relaxation: float, limit_share: float, elapsed_s: float) -
 
 def measure_alone_s(program: Program, until: float) -> float:
     """Return how long `program` would have run alone, if it has had no further delay by `until`."""
-    return until - program.admitted_at - program.delay_s
+    return until - program.record.admitted_at - program.record.delay_s
 
 
 def _measure_program(call: OpenCall, now: float) -> tuple[float, float]:
     """Return how long the program of the waiting `call` would have run alone, and its delay."""
     program = call.program
     waits_since = max(call.runnable_at, program.last_active_at)
-    return measure_alone_s(program, waits_since), program.delay_s + now - waits_since
+    return measure_alone_s(program, waits_since), program.record.delay_s + now - waits_since
 
 
 def compute_priority(
@@ -153,7 +153,9 @@ def compute_priority(
     A `weight` above 1 multiplies `scale_us`. `open_service_us` counts as attained. With
     `branch_times`, the call cannot spend the slack that other branches of its program have earned.
     """
-    ratio = (call.program.attained_service_us + open_service_us) / max(weight, 1.0) / scale_us
+    ratio = (
+        (call.program.record.attained_service_us + open_service_us) / max(weight, 1.0) / scale_us
+    )
     target = base_target * ratio**TARGET_EXPONENT if ratio > 1 else base_target
     alone_s, delay_s = _measure_program(call, now)
     slack_s = (target - 1) * alone_s - delay_s

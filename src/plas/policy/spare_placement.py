@@ -108,13 +108,17 @@ class SparePlacement:
     @staticmethod
     def compute_queue_key(call: OpenCall, priority_class: PriorityClass, now: float) -> float:
         """Order calls by attained service, and batch calls without any by arrival and size."""
-        if call.program.attained_service_us or priority_class is EXCESS:
-            return call.program.attained_service_us
+        if call.program.record.attained_service_us or priority_class is EXCESS:
+            return call.program.record.attained_service_us
         return FIRST_CALL_KEY + now + compute_size_delay_s(call.prompt_tokens)
 
     def get_restriction(self, call: OpenCall, cached: EngineLoad | None) -> Restriction:
         """A cached batch call queues for its engine, which can have room for it and no other."""
-        if call.program.is_batch and cached is not None and self._pool.is_eligible(call, cached):
+        if (
+            call.program.record.is_batch
+            and cached is not None
+            and self._pool.is_eligible(call, cached)
+        ):
             return (cached.spec.name,)
         return self._pool.get_restriction(call)
 
@@ -189,7 +193,7 @@ class SparePlacement:
         # An engine holds calls by its present steps, which long outputs still lengthen.
         margin = LONG_STEP_MARGIN if self._batch_engines.allows_long_steps(load) else HELD_MARGIN
         held_s = intensity * max(margin * load.overhead_s - growth_s, 0.0)
-        if not call.program.attained_service_us:
+        if not call.program.record.attained_service_us:
             return step_s + held_s, MAX_WATERMARK
         intensity *= max(1 - self._queue.call_count / len(self._pool.loads) / MAX_QUEUED_COUNT, 0.0)
         if not is_cached:

@@ -21,12 +21,10 @@ class EngineHandle(Protocol):
     policy_state: object
 
 
-class Program(Protocol):
+class ProgramRecord(Protocol):
     """A program's totals over all models, from which its priority follows."""
 
-    tenant: str
     admitted_at: float
-    last_active_at: float
     attained_service_us: int
     """The work that engines have reported for the program."""
     delay_s: float
@@ -35,6 +33,14 @@ class Program(Protocol):
     """Whether the gateway has inferred its end. A successor can still continue its context."""
     is_batch: bool
     """Whether it gets only the capacity that interactive programs leave. It never changes."""
+
+
+class Program(Protocol):
+    tenant: str
+    last_active_at: float
+
+    @property
+    def record(self) -> ProgramRecord: ...
 
     @property
     def open_calls(self) -> Collection[str]: ...
@@ -50,7 +56,7 @@ class PoolMember(Protocol):
     tenant: str
     program_id: str
     service_us: int
-    """This model's share of `Program.attained_service_us`."""
+    """This model's share of `ProgramRecord.attained_service_us`."""
     last_engine: str
     """The name of the engine of the latest attempt, which survives a takeover."""
     open_call_count: int

@@ -104,9 +104,9 @@ class Retention:
             if not program.abandonments and (guard is None or guard.has_only_copy(program.key))
         )
         for program in list(islice(candidates, EXPIRY_BATCH_SIZE)):
-            assert program.active_uptime_s is not None
+            assert program.record.active_uptime_s is not None
             # A finished program is about to get a row, which has the time of its end.
-            is_due = program.active_uptime_s < cutoff_s and program.expects_calls()
+            is_due = program.record.active_uptime_s < cutoff_s and program.expects_calls()
             is_due &= program.key not in self._loader.loading
             # The commit of a claim also reads the result.
             is_due = is_due and not self._commits.has_uncommitted_change(program.key)

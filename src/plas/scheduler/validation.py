@@ -9,7 +9,9 @@ def validate_state(shard: Shard) -> None:
     programs, waiter_count = shard.programs, 0
     assert programs.idle.keys() <= programs.live.keys() <= programs.by_key.keys()
     assert programs.idle_bytes == sum(program.history_bytes for program in programs.idle.values())
-    assert programs.live_batch_count == sum(program.is_batch for program in programs.live.values())
+    assert programs.live_batch_count == sum(
+        program.record.is_batch for program in programs.live.values()
+    )
     for key, program in programs.by_key.items():
         assert program.is_live == (key in programs.live)
         is_busy = bool(program.open_calls or program.attempts)
@@ -21,7 +23,9 @@ def validate_state(shard: Shard) -> None:
     for pool in shard.pools:
         members = (program.members.get(pool.model) for program in programs.live.values())
         assert pool.members.keys() == set(filter(None, members))
-        batch_members = [member for member, program in pool.members.items() if program.is_batch]
+        batch_members = [
+            member for member, program in pool.members.items() if program.record.is_batch
+        ]
         assert pool.batch_member_count == len(batch_members)
         assert pool.open_call_count == sum(member.open_call_count for member in pool.members)
         assert pool.open_batch_call_count == sum(item.open_call_count for item in batch_members)
@@ -39,10 +43,10 @@ def validate_state(shard: Shard) -> None:
 
 def _validate_program(shard: Shard, program: Program) -> None:
     calls = program.open_calls.values()
-    assert program.is_deleted or program.call_count == len(program.history) + len(calls)
+    assert program.is_deleted or program.record.call_count == len(program.history) + len(calls)
     assert program.pending_bytes == sum(call.record.measure_parameters() for call in calls)
     service_us = sum(member.service_us for member in program.members.values())
-    assert program.attained_service_us == service_us
+    assert program.record.attained_service_us == service_us
     for member in program.members.values():
         _validate_member(program, member)
     for call in calls:

@@ -57,7 +57,7 @@ class ClassChecks:
                 (call.program.tenant, call.record.call_id),
                 priority.get_class() is BATCH,
             )
-            assert is_batch == call.program.is_batch, "class: an attempt has another class"
+            assert is_batch == call.program.record.is_batch, "class: an attempt has another class"
             self._batch_flags.setdefault((*key, call.program.program_id), set()).add(is_batch)
             self.counts["batch_attempt" if is_batch else "interactive_attempt"] += 1
             start_attempt(attempts, call, engine, now, prefill_us, priority)

@@ -24,7 +24,7 @@ class ReplaceablePolicy:
         saved_state = self._policy.save_state()
         self._policy = policy = create_policy(*self._arguments)
         policy.restore_state(saved_state, now)
-        members = sorted(pool.members.items(), key=lambda item: item[1].attained_service_us)
+        members = sorted(pool.members.items(), key=lambda item: item[1].record.attained_service_us)
         calls = [
             call
             for member, program in members

@@ -99,7 +99,7 @@ class Admission:
         return split_program_key(key)[1] if is_idle and _can_join(program, request, key) else ""
 
     def _find_alias_target(self, program: Program, request: Submit) -> AliasTarget | None:
-        if program.call_count or request.parent:
+        if program.record.call_count or request.parent:
             return None
         return self._aliases.find(request.tenant, request.alias)
 
@@ -108,29 +108,29 @@ class Admission:
 
         A new batch program can join the admission queue instead.
         """
-        if request.requires_program and not (program.call_count or program.is_deleted):
+        if request.requires_program and not (program.record.call_count or program.is_deleted):
             raise RequestError("program_not_found", f"program {program.program_id!r} is unknown")
         if error := submission.find_program_error(program, request, self._limits):
             raise error
         pool = model_selection.select_pool(self._pools, program, request)
-        if not program.call_count:
+        if not program.record.call_count:
             self._aliases.inherit_engines(program)
         call = self._build_call(program, pool, request, now)
-        if not program.call_count:
+        if not program.record.call_count:
             settings = self._pools.get_tenant_settings(program.tenant)
-            program.is_batch = request.is_batch or settings.service_class == "batch"
+            program.record.is_batch = request.is_batch or settings.service_class == "batch"
             if not self._admit_program(program, pool, request, waiter, now):
                 return
             self._aliases.discard_session(program)
         else:
             self._admit_further_call(call, pool, now)
-        program.is_inferred = request.is_inferred and (
-            program.is_inferred or not program.call_count
+        program.record.is_inferred = request.is_inferred and (
+            program.record.is_inferred or not program.record.call_count
         )
-        program.retains_prompts |= request.retains_prompt
+        program.record.retains_prompts |= request.retains_prompt
         if request.model_name:
             model_selection.bind_alias(program, request.model_name, pool.model)
-        program.call_count += 1
+        program.record.call_count += 1
         pool.counters.calls_admitted += 1
         self._programs.mark_active(program, now)
         if len(program.members) > 1 or pool.model not in program.members:
@@ -138,7 +138,7 @@ class Admission:
         if request.is_diverted:
             self._diversions.record_call()
         if request.is_session_alias:
-            program.session_alias = request.alias
+            program.record.session_alias = request.alias
             self._aliases.register_session(program)
         elif request.alias:
             self._aliases.consume(request.tenant, request.alias)
@@ -202,7 +202,7 @@ class Admission:
         self, program: Program, pool: ModelPool, request: Submit, waiter: Waiter, now: float
     ) -> bool:
         """Return false if the program waits in the queue. A rejection raises `RequestError`."""
-        can_wait = program.is_batch and request.waits_for_admission
+        can_wait = program.record.is_batch and request.waits_for_admission
         waited_s = self.queue.claim_reservation(program, pool, now)
         if waited_s is None:
             is_behind = can_wait and self.queue.has_tenant(pool, program.tenant)
@@ -213,11 +213,11 @@ class Admission:
             if is_behind:
                 self.queue.add_request(program, pool, waiter.peer, request, now)
                 return False
-            if program.is_batch:
+            if program.record.is_batch:
                 waited_s = self.queue.take_earlier_wait_s(program, request, now)
         self.queue.release_program(program)
         self._statistics.record_admission(program, pool.statistics, now)
-        program.rejected_s = max(program.rejected_s, waited_s or 0.0)
+        program.record.rejected_s = max(program.record.rejected_s, waited_s or 0.0)
         return True
 
     def _find_rejection(
@@ -233,7 +233,7 @@ class Admission:
         self, program: Program, pool: ModelPool, rejection: tuple[str, float], now: float
     ) -> RequestError:
         statistics, (reason, retry_after_s) = self._statistics, rejection
-        if program.is_batch and reason != "no_engines" and not is_quota(reason):
+        if program.record.is_batch and reason != "no_engines" and not is_quota(reason):
             reason = BATCH_REASON
         statistics.record_rejection(program, pool.statistics, pool.model, reason, now)
         cause = REJECTION_CAUSES.get(reason, "the fleet is overloaded")
@@ -244,7 +244,9 @@ class Admission:
 
     def _admit_further_call(self, call: OpenCall, pool: ModelPool, now: float) -> None:
         program, prompt_tokens = call.program, call.prompt_tokens or call.known_prompt_tokens
-        retry_after_s = pool.policy.check_call(call.member, prompt_tokens, now, program.is_batch)
+        retry_after_s = pool.policy.check_call(
+            call.member, prompt_tokens, now, program.record.is_batch
+        )
         cause = "the shard is at its limit on programs with an open call"
         if retry_after_s is None and pool.model not in program.members:
             retry_after_s = self._pool_admission.admit_to_further_model(program, pool, now)
@@ -263,7 +265,7 @@ class Admission:
         program, record = call.program, call.record
         if pool.model not in program.members:
             program.members[pool.model] = call.member
-            program.admissions.pop(pool.model, None)
+            program.record.admissions.pop(pool.model, None)
             pool.add_member(call.member, program, now)
         if len(program.members) == 1:
             return

@@ -17,7 +17,7 @@ from plas.scheduler.pools.admission import PoolAdmission
 from plas.scheduler.pools.pool import ModelPool
 from plas.scheduler.pools.registry import ModelPools
 from plas.scheduler.state.commits import CommitQueue
-from plas.scheduler.state.entities import Program
+from plas.scheduler.state.entities import Program, create_program
 
 POLL_INTERVAL_S = 0.05
 """Model seconds between two checks of a tenant's first waiting program."""
@@ -119,9 +119,8 @@ class AdmissionQueue:
         if (waiting := self._by_key.get(program.key)) is None:
             queue_key = (pool, program.tenant)
             # Another request can still give the caller's object the other class.
-            program = Program(
-                program.key, program.tenant, program.program_id, now, now, is_batch=True
-            )
+            program = create_program(program.key, program.tenant, program.program_id, now)
+            program.record.is_batch = True
             started_at = self._ended_waits.take_start_time(retry_key, now)
             waiting = WaitingProgram(program, queue_key, retry_key, started_at)
             self._by_key[program.key] = waiting
@@ -145,11 +144,11 @@ class AdmissionQueue:
     def claim_reservation(self, program: Program, pool: ModelPool, now: float) -> float | None:
         """Return for how long the new `program` has waited, if `pool` has accepted it."""
         reserved = self._reservations.pop(program.key, None)
-        if reserved is None or reserved.queue_key[0] is not pool or not program.is_batch:
+        if reserved is None or reserved.queue_key[0] is not pool or not program.record.is_batch:
             return None
         if pool.tenant_limits.check_new_program(program.tenant, now):
             return None
-        program.admissions = reserved.program.admissions
+        program.record.admissions = reserved.program.record.admissions
         return now - reserved.started_at
 
     def release_program(self, program: Program) -> None:

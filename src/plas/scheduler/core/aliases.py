@@ -31,8 +31,8 @@ class AliasTarget(msgspec.Struct, gc=False):
 
 def list_aliases(program: Program) -> list[bytes]:
     """Return the aliases that the next owner of the inferred `program` registers."""
-    if program.session_alias:
-        return [program.session_alias]
+    if program.record.session_alias:
+        return [program.record.session_alias]
     summaries = islice(iterate_newest_first(program), RESTORED_REPLY_COUNT)
     return [_build_reply_alias(item) for item in summaries if item.status == "completed"]
 
@@ -51,34 +51,34 @@ class Aliases:
 
     def register_session(self, program: Program) -> None:
         """Make `program` the only target of its `session_alias`."""
-        self._pop_target(program.tenant, program.session_alias)
-        self._register(program, program.session_alias)
+        self._pop_target(program.tenant, program.record.session_alias)
+        self._register(program, program.record.session_alias)
 
     def inherit_engines(self, program: Program) -> None:
         """Give a new explicit program of a session the engines of that session's last result."""
         if session_hash := get_session_hash(program.program_id):
-            program.session_alias = (SESSION_SEPARATOR + session_hash).encode()
-            if target := self.find(program.tenant, program.session_alias):
+            program.record.session_alias = (SESSION_SEPARATOR + session_hash).encode()
+            if target := self.find(program.tenant, program.record.session_alias):
                 program.inherited_engines = target.last_engines
 
     def discard_session(self, program: Program) -> None:
         """Keep programs that start together, such as subagents, from inheriting one engine."""
-        self._pop_target(program.tenant, program.session_alias)
+        self._pop_target(program.tenant, program.record.session_alias)
 
     def register_reply(self, program: Program, prompt: bytes, output_segment: bytes) -> None:
         """Register an inferred program after a call with the segments `prompt` has completed."""
-        if program.session_alias:
+        if program.record.session_alias:
             self.register_session(program)
         else:
             self._register(program, prompt[-SEGMENT_BYTES:] + output_segment)
 
     def restore_program(self, program: Program, summaries: list[CallSummary]) -> None:
         """Register a program that has a new owner, with the replies that a branch can continue."""
-        if program.session_alias:
+        if program.record.session_alias:
             self.register_session(program)
             return
         for summary in summaries[-RESTORED_REPLY_COUNT:]:
-            if summary.status == "completed" and (summary.digest or program.is_inferred):
+            if summary.status == "completed" and (summary.digest or program.record.is_inferred):
                 alias = _build_reply_alias(summary)
                 self._register(program, alias)
                 if program.open_calls or summary is not summaries[-1]:

@@ -41,14 +41,15 @@ class CallRecorder:
                 index=record.index,
                 parent=record.parent,
                 depends_on=record.depends_on,
-                submitted_at=record.admitted_at - (program.rejected_s if record.index == 1 else 0),
+                submitted_at=record.admitted_at
+                - (program.record.rejected_s if record.index == 1 else 0),
                 completed_at=now,
                 prompt_tokens=result.prompt_tokens,
                 output_tokens=result.output_tokens,
                 leading_segments=call.prompt[: LEADING_SEGMENT_COUNT * SEGMENT_BYTES],
                 model=result.model,
                 cached_tokens=result.cached_tokens,
-                is_batch=program.is_batch,
+                is_batch=program.record.is_batch,
             )
         )
 

@@ -32,7 +32,7 @@ def describe_open_call(call: OpenCall, now: float) -> Call:
         model=record.variant or call.member.model,
         created_unix_s=record.created_unix_s,
         response_id=record.response_id,
-        is_batch=call.program.is_batch,
+        is_batch=call.program.record.is_batch,
     )
 
 
@@ -62,7 +62,7 @@ def describe_completed_call(call: OpenCall, report: Finished, now: float) -> Cal
         model=record.variant or call.member.model,
         created_unix_s=record.created_unix_s,
         response_id=record.response_id,
-        is_batch=call.program.is_batch,
+        is_batch=call.program.record.is_batch,
     )
 
 
@@ -79,7 +79,7 @@ def _build_timing(call: OpenCall, now: float) -> Timing:
     is_bound = call.phase is CallPhase.BOUND
     times = call.phase_times if is_bound else call.sum_phase_times(now)
     return Timing(
-        admitted_s=max(0.0, call.record.admitted_at - call.program.admitted_at),
+        admitted_s=max(0.0, call.record.admitted_at - call.program.record.admitted_at),
         dependency_wait_s=times.dependency_wait_s,
         shard_queue_s=times.shard_queue_s,
         elapsed_s=times.total_s + (call.measure_phase_s(now) if is_bound else 0.0),

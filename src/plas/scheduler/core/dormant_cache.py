@@ -26,7 +26,7 @@ class DormantCache:
     def add(self, program: Program) -> None:
         self.discard(program.key)
         size_bytes = PROGRAM_OVERHEAD_BYTES + program.history_bytes
-        size_bytes += CALL_OVERHEAD_BYTES * program.call_count
+        size_bytes += CALL_OVERHEAD_BYTES * program.record.call_count
         self._entries[program.key] = program, size_bytes
         self._size_bytes += size_bytes
         while self._size_bytes > MAX_CACHED_BYTES:

@@ -128,7 +128,7 @@ class Lifecycle:
             self._programs.retire_if_done(call.program, now)
 
     def delete_program(self, program: Program, now: float) -> None:
-        program.is_finished = program.is_deleted = True
+        program.record.is_finished = program.is_deleted = True
         program.tombstone = build_tombstone(program)
         self._waiters.end_program(program)
         self._abandoned.discard_program(program)
@@ -257,14 +257,16 @@ class Lifecycle:
         # Parallel calls overlap, so only the time since the program's last event is new delay.
         elapsed_s = now - max(call.runnable_at, program.last_active_at)
         if elapsed_s > alone_s:
-            program.delay_s += elapsed_s - alone_s
+            program.record.delay_s += elapsed_s - alone_s
         self._pools[call.member.model].statistics.record_completion(call, result, report, now)
         self._recorder.record_call(call, result, now)
         self._trace_call(call, result, report.first_token_s, now)
-        if program.is_inferred:
+        if program.record.is_inferred:
             if record.ends_program:
                 call.member.awaits_tool_results = bool(report.tool_calls)
-                program.has_ended |= not (report.tool_calls or _continues_in_other_model(call))
+                program.record.has_ended |= not (
+                    report.tool_calls or _continues_in_other_model(call)
+                )
             self._aliases.register_reply(program, record.segments or call.prompt, output_segment)
         elif SESSION_SEPARATOR in program.program_id:
             self._aliases.register_session(program)
@@ -336,7 +338,7 @@ class Lifecycle:
             else:
                 self._abandoned.record_result(call, summary)
         self._waiters.send_result(call, result)
-        if record.index in program.deleted_indexes:
+        if record.index in program.record.deleted_indexes:
             self._programs.erase_deleted_calls(program)
         unblocked = []
         for dependent in call.dependents or ():

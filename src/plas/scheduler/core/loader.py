@@ -25,7 +25,7 @@ from plas.scheduler.core.submission import build_read_error
 from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.state.abandoned import AbandonedCalls
 from plas.scheduler.state.commits import CommitQueue
-from plas.scheduler.state.entities import Program
+from plas.scheduler.state.entities import Program, create_program
 from plas.scheduler.state.lost_data import LOST_ROW, build_lost_program, is_program_lost
 from plas.scheduler.state.reads import PendingRead, build_loss_error
 from plas.store.interface import (
@@ -215,7 +215,7 @@ class ProgramLoader:
             program = program or (
                 self._programs.load(stored, now)
                 if stored
-                else Program(key, request.tenant, request.program_id, now, now)
+                else create_program(key, request.tenant, request.program_id, now)
             )
             self._serve_request(peer, request, program, now)
         if program is not None and not program.is_live:

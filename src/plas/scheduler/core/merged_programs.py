@@ -32,7 +32,7 @@ def hash_deleted_call(call_id: str, name: str) -> bytes:
 
 def resolve_call_ids(pools: ModelPools, program: Program, request: R) -> R:
     """Return `request` with the stored IDs of the calls that it names. Raises `RequestError`."""
-    if program.deleted_part_hashes:
+    if program.record.deleted_part_hashes:
         _check_deleted_parts(pools, program, request)
     if len(program.members) < 2:
         return request
@@ -71,7 +71,7 @@ def _select_calls(
     """Return the one of `calls` that `name` selects, or else all of them."""
     if len(calls) < 2 or not name:
         return calls
-    models = (name, program.alias_models.get(name), *_list_named_models(pools, name))
+    models = (name, program.record.alias_models.get(name), *_list_named_models(pools, name))
     selected = [call for call in calls if call.model_name_hash == hash_id(name)]
     selected += (call for model in models for call in calls if call.model == model)
     return selected[:1] or calls
@@ -86,15 +86,15 @@ def _list_named_models(pools: ModelPools, name: str) -> list[str]:
 
 def _check_deleted_parts(pools: ModelPools, program: Program, request: CallRequest) -> None:
     """A deleted call must neither run again, nor be mistaken for another model's with its ID."""
-    hashes = set(split_bytes(program.deleted_part_hashes, DIGEST_BYTES))
+    hashes = set(split_bytes(program.record.deleted_part_hashes, DIGEST_BYTES))
     references = [(request.call_id, request.model_name)]
     if isinstance(request, Submit) and not list_calls_with_id(program, request.call_id):
         references += ((call_id, request.model_name) for call_id in request.depends_on)
         if request.parent:
             references.append((request.parent, request.parent_model or request.model_name))
     for call_id, name in references:
-        models = own_models = {name, program.alias_models.get(name, name)}
-        if name and name not in program.alias_models and pools.get_served(name) is None:
+        models = own_models = {name, program.record.alias_models.get(name, name)}
+        if name and name not in program.record.alias_models and pools.get_served(name) is None:
             models = {name, *_list_named_models(pools, name)}  # A tombstone has no aliases.
         had_id = hash_id(call_id) in hashes
         lacks_ids = any(hash_deleted_model(model, False) in hashes for model in models)

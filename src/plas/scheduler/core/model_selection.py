@@ -12,7 +12,7 @@ from plas.scheduler.state.entities import ANY_ALIAS, OpenCall, Program
 from plas.scheduler.state.records import CallRecord, CallSummary
 
 MAX_ALIAS_COUNT = 64
-"""Limits `Program.alias_models`, which each log entry of the program repeats."""
+"""Limits `ProgramRecord.alias_models`, which each log entry of the program repeats."""
 NAME_SEARCH_DEPTH = 8
 """How many of a program's first calls to a retired model can tell the name of its successor."""
 
@@ -64,9 +64,9 @@ def needs_binding(program: Program, name: str, model: str) -> bool:
 def bind_alias(program: Program, name: str, model: str) -> None:
     """Keep `model` for the alias `name`. Beyond the limit, the oldest binding ends."""
     if needs_binding(program, name, model):
-        program.alias_models[name] = model
-        if len(program.alias_models) > MAX_ALIAS_COUNT:
-            del program.alias_models[next(iter(program.alias_models))]
+        program.record.alias_models[name] = model
+        if len(program.record.alias_models) > MAX_ALIAS_COUNT:
+            del program.record.alias_models[next(iter(program.record.alias_models))]
 
 
 def check_repeated_call(
@@ -126,7 +126,7 @@ def _build_reuse_error(request: Submit, model: str) -> RequestError:
 
 
 def _get_bound_model(program: Program, name: str) -> str | None:
-    return program.alias_models.get(name, program.alias_models.get(ANY_ALIAS))
+    return program.record.alias_models.get(name, program.record.alias_models.get(ANY_ALIAS))
 
 
 def _find_pool(pools: ModelPools, program: Program, request: Submit) -> ModelPool | None:
@@ -177,11 +177,13 @@ def _iterate_names(program: Program, origin: CallRecord | CallSummary) -> Iterat
         yield origin.variant
         return
     for call in chain([origin], islice(_iterate_calls(program, origin.model), NAME_SEARCH_DEPTH)):
-        for name in program.alias_models:
+        for name in program.record.alias_models:
             if hash_id(name) == call.model_name_hash:
                 yield name
-    yield from (name for name, model in program.alias_models.items() if model in ("", origin.model))
+    yield from (
+        name for name, model in program.record.alias_models.items() if model in ("", origin.model)
+    )
     yield origin.model
     if origin.request_hash is None:  # Release 0.3.0 stored no `model_name_hash`.
-        yield from program.alias_models
+        yield from program.record.alias_models
     yield ""

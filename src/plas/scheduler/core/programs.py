@@ -16,7 +16,7 @@ from plas.scheduler.log.retention_clock import RetentionClock
 from plas.scheduler.log.writer import LogWriter
 from plas.scheduler.pools.registry import ModelPools
 from plas.scheduler.state.commits import CommitQueue
-from plas.scheduler.state.entities import ANY_ALIAS, PoolMember, Program
+from plas.scheduler.state.entities import ANY_ALIAS, PoolMember, Program, create_program
 from plas.scheduler.state.erasure import erase_summaries
 from plas.scheduler.state.history import decode_summary
 from plas.scheduler.state.host_prompts import HostPrompts
@@ -38,12 +38,6 @@ MIN_IDLE_SHARE = 1 / 8
 """Idle programs keep this share of that capacity, which programs with open calls can exceed. An
 eviction drops the aliases by which a stock client's next call finds its program."""
 
-_CONVERTED_FIELDS = {"admitted_at", "attempts", "abandonments", "active_uptime_s", "members"}
-_RESTORED_FIELDS = tuple(
-    set(ProgramRecord.__struct_fields__) & set(Program.__struct_fields__) - _CONVERTED_FIELDS
-)
-"""These have the same name and form in a `Program` and in its record."""
-
 decode_snapshot = msgspec.msgpack.Decoder(ProgramSnapshot).decode
 
 
@@ -52,7 +46,8 @@ def restore_dormant_program(stored: StoredProgram, now: float) -> Program:
     if is_program_lost(stored):
         return build_lost_program(key, now)
     if stored.status in TOMBSTONE_STATUSES:
-        program = Program(key, *split_program_key(key), now, now, is_finished=True, is_deleted=True)
+        program = create_program(key, *split_program_key(key), now)
+        program.record.is_finished = program.is_deleted = True
         program.tombstone = stored.status, stored.state
         if stored.status == ProgramStatus.DELETED:
             program.forwarding_hash = decode_forwarding_record(stored.state)
@@ -76,7 +71,7 @@ def restore_program(
         key,
         tenant,
         program_id,
-        min(record.admitted_at, now),
+        _copy_program_fields(record, now),
         now,
         history=dict(zip((call.call_id for call in summaries), snapshot.summaries, strict=True)),
         history_bytes=sum(map(len, snapshot.summaries)),
@@ -88,8 +83,16 @@ def restore_program(
             member.model: PoolMember(tenant, program_id, *msgspec.structs.astuple(member))
             for member in record.members
         },
-        **{name: getattr(record, name) for name in _RESTORED_FIELDS},
     )
+
+
+def _copy_program_fields(record: ProgramRecord, now: float) -> ProgramRecord:
+    """Return a `Program.record`. It lacks the lists, and the fields of earlier store schemas."""
+    copy = msgspec.structs.replace(record, calls=[], attempts=[], abandonments=[], members=[])
+    copy.admitted_at, copy.active_uptime_s = min(record.admitted_at, now), None
+    copy.last_engine, copy.model_names, copy.resubmission_hashes = "", (), ()
+    copy.reserved, copy.reserved_time = "", None
+    return copy
 
 
 def add_first_member(record: ProgramRecord, model: str) -> None:
@@ -144,14 +147,14 @@ class Programs:
         return program
 
     def mark_active(self, program: Program, now: float) -> None:
-        program.last_active_at, program.active_uptime_s = now, self._retention_clock.uptime_s
+        program.last_active_at, program.record.active_uptime_s = now, self._retention_clock.uptime_s
         if program.is_live:
             self._remove_idle(program)
         else:
             program.is_live = True
             self.dormant.discard(program.key)
             self.by_key[program.key] = self.live[program.key] = program
-            self.live_batch_count += program.is_batch
+            self.live_batch_count += program.record.is_batch
             self._pools.add_program(program, now)
 
     def renew(self, program: Program, now: float) -> None:
@@ -174,7 +177,7 @@ class Programs:
         uptime_s = self._retention_clock.uptime_s
         times_s = {key: snapshots[key].record.active_uptime_s or uptime_s for key in self.idle}
         for key in sorted(times_s, key=times_s.__getitem__, reverse=True):
-            self.idle[key].active_uptime_s = times_s[key]
+            self.idle[key].record.active_uptime_s = times_s[key]
             self.idle[key].last_active_at = now - (uptime_s - times_s[key]) * time_scale
             self.idle.move_to_end(key, last=False)
             if key in self._idle_batch:
@@ -187,7 +190,7 @@ class Programs:
         if program.is_live and program.key not in self.idle:
             self.idle[program.key] = program
             self.idle_bytes += program.history_bytes
-            if program.is_batch:
+            if program.record.is_batch:
                 self._idle_batch[program.key] = program
         if program.expects_calls():
             return
@@ -241,14 +244,14 @@ class Programs:
 
     def forget_if_unused(self, program: Program) -> None:
         """A later request reloads the program, and that read follows its pending writes."""
-        can_be_forgotten = self._log is not None or program.is_finished
+        can_be_forgotten = self._log is not None or program.record.is_finished
         is_in_use = program.is_live or program.result_waiters or program.sent_result_count
         if can_be_forgotten and not is_in_use:
             self.by_key.pop(program.key, None)
 
     def _prepare_eviction(self, program: Program) -> bool:
         """Return whether the next commit has capacity to make `program` dormant, and reserve it."""
-        if program.is_finished:
+        if program.record.is_finished:
             return self._commits.reserve_snapshot(program)
         return self._log is None or self._log.prepare_eviction(program)
 
@@ -272,7 +275,7 @@ class Programs:
 
     def add_forwarding_record(self, program: Program, session_hash: str, now: float) -> None:
         """Store a tombstone for `program`, which has no call, so that its ID stays taken here."""
-        program.is_finished = program.is_deleted = True
+        program.record.is_finished = program.is_deleted = True
         program.forwarding_hash = session_hash
         program.tombstone = ProgramStatus.DELETED, encode_forwarding_record(session_hash)
         self.unload(program, now)
@@ -289,10 +292,10 @@ class Programs:
         if program.is_live:
             if self._commits.trace_sink is not None and not program.open_calls:
                 self._commits.transaction.trace_records.append(build_program_trace(program, now))
-                program.has_root_span = True
+                program.record.has_root_span = True
             program.is_live = False
             del self.live[program.key]
-            self.live_batch_count -= program.is_batch
+            self.live_batch_count -= program.record.is_batch
             self._remove_idle(program)
             self._pools.remove_program(program, now)
             self._host_prompts.discard_program(program)

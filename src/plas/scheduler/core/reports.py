@@ -112,7 +112,9 @@ class ReportHandler:
                 self._stop_using(engine, now)
             link.engines.clear()
         # Short programs get the first choice of the remaining engines.
-        for attempt in sorted(attempts, key=lambda attempt: attempt.program.attained_service_us):
+        for attempt in sorted(
+            attempts, key=lambda attempt: attempt.program.record.attained_service_us
+        ):
             pool = self._get_pool(attempt)
             pool.counters.attempts_lost += 1
             pool.statistics.record_failure(attempt.engine, None, now)

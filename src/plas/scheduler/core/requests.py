@@ -82,7 +82,7 @@ class RequestHandler:
             if program.is_deleted and not (type(request) is calls.Submit and request.is_inferred):
                 self._answer_from_tombstone(peer, request, program)
                 return
-            if not program.call_count and request_type is not calls.Submit:
+            if not program.record.call_count and request_type is not calls.Submit:
                 message = f"program {request.program_id!r} has no admitted call"
                 message += self._statistics.describe_rejections(program, now)
                 raise RequestError("program_not_found", message)
@@ -111,7 +111,7 @@ class RequestHandler:
         self._commits.add_reply(peer, reply)
 
     def _submit_call(self, peer: int, request: calls.Submit, program: Program, now: float) -> None:
-        if request.session_hash and not program.call_count:
+        if request.session_hash and not program.record.call_count:
             self._programs.add_forwarding_record(program, request.session_hash, now)
             self._answer_from_tombstone(peer, request, program)
             return
@@ -263,8 +263,11 @@ class RequestHandler:
         submission.reserve_snapshot(self._commits, program)
         submission.reserve_scan(self._commits, program, len(program.history))
         record = call.record if isinstance(call, OpenCall) else call
-        program.deleted_indexes |= {record.index}
-        if program.is_inferred and len(program.deleted_indexes) == program.call_count:
+        program.record.deleted_indexes |= {record.index}
+        if (
+            program.record.is_inferred
+            and len(program.record.deleted_indexes) == program.record.call_count
+        ):
             self._lifecycle.delete_program(program, now)
         elif isinstance(call, OpenCall):
             self._lifecycle.cancel_call(call, "deleted by the client", now)
@@ -281,7 +284,7 @@ class RequestHandler:
         result_ids: list[int] = []
         if request.after_sequence < len(program.history):
             scan_length = request.after_sequence // SKIPPED_SUMMARIES_PER_SCAN
-            scan_length += len(program.deleted_indexes)
+            scan_length += len(program.record.deleted_indexes)
             scan_length += min(request.limit, len(program.history) - request.after_sequence)
             submission.reserve_scan(self._commits, program, scan_length)
             result_ids, page_bytes = select_page(program, request.after_sequence, request.limit)
@@ -310,15 +313,15 @@ class RequestHandler:
             else "active"
             if program.expects_calls()
             else "finished",
-            program.call_count,
-            program.prefill_tokens,
-            program.decode_tokens,
+            program.record.call_count,
+            program.record.prefill_tokens,
+            program.record.decode_tokens,
             get_recorded_service_us(program),
             [describe_open_call(call, now) for call in program.open_calls.values()],
-            rejection_count=program.rejection_count,
-            rejected_s=program.rejected_s,
-            has_partial_history=program.has_partial_history,
-            is_batch=program.is_batch,
+            rejection_count=program.record.rejection_count,
+            rejected_s=program.record.rejected_s,
+            has_partial_history=program.record.has_partial_history,
+            is_batch=program.record.is_batch,
         )
         self._commits.add_reply(peer, state)
 
@@ -326,12 +329,12 @@ class RequestHandler:
         self, peer: int, request: calls.FinishProgram, program: Program, now: float
     ) -> None:
         model_selection.check_only_model(self._pools, program, request.model_name)
-        if not program.is_finished:
+        if not program.record.is_finished:
             self._late_changes.check_change(request)
             if not program.is_live:
                 submission.reserve_snapshot(self._commits, program)
-            program.is_finished = True
-            program.has_ended |= SESSION_SEPARATOR in program.program_id
+            program.record.is_finished = True
+            program.record.has_ended |= SESSION_SEPARATOR in program.program_id
             self._commits.mark_changed(program)
             self._programs.retire_if_done(program, now)
         self._get_program(peer, request, program, now)
@@ -383,7 +386,7 @@ class RequestHandler:
 
 def _check_claimant(program: Program, call_id: str, claimant: str) -> None:
     """`claimant` is the generated call ID of a request. Only one request may get a result."""
-    if claimant != program.claimants.get(call_id, call_id):
+    if claimant != program.record.claimants.get(call_id, call_id):
         message = f"an equal request took call {call_id!r} during an outage; repeat the request"
         raise RequestError("call_claimed", message)
 
@@ -391,12 +394,14 @@ def _check_claimant(program: Program, call_id: str, claimant: str) -> None:
 def _collides_with_explicit_program(program: Program, request: calls.Submit) -> bool:
     """Return whether only the text of its session ID relates `request` to `program`."""
     is_named_by_session = not (request.is_lookup or request.parent)
-    return is_named_by_session and program.call_count > 0 and not program.session_alias
+    return (
+        is_named_by_session and program.record.call_count > 0 and not program.record.session_alias
+    )
 
 
 def _repeats_expired_call(program: Program, request: calls.Submit) -> bool:
     """Return whether a client names a generated call ID, in the last program that can have it."""
-    is_guess = request.requires_program and not program.call_count
+    is_guess = request.requires_program and not program.record.call_count
     is_repeat = request.is_indexed or (bool(request.request_hash) and not is_guess)
     return is_repeat and is_generated_call_id(request.call_id)
 

@@ -92,9 +92,9 @@ class Statistics:
         """Count a new program, and copy its rejections into it."""
         pool.record_admission(program)
         rejections = self._take_rejections(program.key, now)
-        program.rejection_count = rejections.rejection_count
-        program.rejected_s = now - rejections.first_rejected_at
-        program.has_partial_history = rejections.is_partial
+        program.record.rejection_count = rejections.rejection_count
+        program.record.rejected_s = now - rejections.first_rejected_at
+        program.record.has_partial_history = rejections.is_partial
 
     def list_rejected_keys(self, now: float) -> list[str]:
         """Return the keys of the latest programs that can still retry, and are not exported."""

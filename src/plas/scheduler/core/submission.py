@@ -103,9 +103,11 @@ def build_duplicate_id(call_id: str, model: str) -> str:
 
 def check_not_deleted(program: Program, call_id: str, code: ErrorCode = "program_deleted") -> None:
     """Raise `RequestError` with `code` if a `DeleteCall` has named the call."""
-    if not (program.deleted_indexes and (call := find_call(program, call_id))):
+    if not (program.record.deleted_indexes and (call := find_call(program, call_id))):
         return
-    if (call.record if isinstance(call, OpenCall) else call).index in program.deleted_indexes:
+    if (
+        call.record if isinstance(call, OpenCall) else call
+    ).index in program.record.deleted_indexes:
         raise RequestError(code, f"call {call_id!r} of program {program.program_id!r} was deleted")
 
 
@@ -137,7 +139,7 @@ def find_prompt_overflow(call: OpenCall, limits: Limits) -> str | None:
 
 def find_program_error(program: Program, request: Submit, limits: Limits) -> RequestError | None:
     """Return the error for a new call if `program` has ended or is full."""
-    if program.is_finished or (program.has_ended and request.is_inferred):
+    if program.record.is_finished or (program.record.has_ended and request.is_inferred):
         return RequestError(
             "program_finished", f"program {program.program_id!r} is finished and takes no new call"
         )
@@ -178,7 +180,7 @@ def build_call_record(
     request.sampling.context_tokens = min(request.sampling.context_tokens, limits.context_tokens)
     record = CallRecord(
         request.call_id,
-        program.call_count + 1,
+        program.record.call_count + 1,
         request.body_hash,
         request.prompt_key,
         parent,
@@ -213,7 +215,7 @@ def build_call_record(
 
 def require_prompt_text(program: Program, summary: CallSummary) -> None:
     """Raise `RequestError` if the prompt text of the final call `summary` is not stored."""
-    if not _has_stored_text(program, summary) or program.is_finished:
+    if not _has_stored_text(program, summary) or program.record.is_finished:
         raise build_dropped_prompt_error(summary.call_id)
 
 
@@ -229,7 +231,7 @@ def _require_parent_text(program: Program, parent_id: str) -> None:
 
 
 def _has_stored_text(program: Program, summary: CallSummary) -> bool:
-    return summary.index > program.dropped_prompt_count and not summary.is_volatile
+    return summary.index > program.record.dropped_prompt_count and not summary.is_volatile
 
 
 def build_dropped_prompt_error(call_id: str) -> RequestError:

@@ -51,7 +51,7 @@ class ProgramTakeover:
             self._call_index.add_calls(program, digests)
         self._programs.mark_active(program, now)
         if shift_s:
-            program.has_partial_history |= shift_s > 0
+            program.record.has_partial_history |= shift_s > 0
             self._commits.mark_changed(program)  # The next commit changes the log's clock.
         for call_record in record.calls:
             call = OpenCall(program, program.get_member(call_record.model), call_record)

@@ -23,6 +23,6 @@ def build_tombstone(program: Program) -> tuple[ProgramStatus, bytes]:
     digests = [call.digest for call in calls if call.digest and is_generated_call_id(call.call_id)]
     if not digests:
         return PERMANENT_TOMBSTONE
-    if len(digests) == program.call_count and not program.deleted_part_hashes:
+    if len(digests) == program.record.call_count and not program.record.deleted_part_hashes:
         return ProgramStatus.EXPIRING, b""
     return ProgramStatus.EXPIRING, b"".join(build_call_keys(program.key, digests))

@@ -62,7 +62,7 @@ class Waiters:
                 record.is_volatile,
                 record.created_unix_s,
                 record.response_id,
-                call.program.is_batch,
+                call.program.record.is_batch,
             )
             commits.add_reply(waiter.peer, reply)
         waiter.target = call

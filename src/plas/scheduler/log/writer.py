@@ -113,7 +113,7 @@ class LogWriter:
 
     def prepare_eviction(self, program: Program) -> bool:
         """Archive or drop the program's prompts. Return whether its row fits the next commit."""
-        needs_prompts = program.retains_prompts or program.open_calls
+        needs_prompts = program.record.retains_prompts or program.open_calls
         if needs_prompts:
             remaining_bytes = MAX_EVICTED_BYTES - self._evicted_bytes
             self._evicted_bytes += self._archive_prompts(program, math.inf, remaining_bytes)
@@ -186,10 +186,12 @@ class LogWriter:
             if not program.is_live:
                 self._live_keys.pop(key, None)
                 _write_dormant_program(batch, program)
-                if program.active_uptime_s is not None and program.expects_calls():
-                    batch.idle_durations_s[key] = batch.uptime_s - program.active_uptime_s
+                if program.record.active_uptime_s is not None and program.expects_calls():
+                    batch.idle_durations_s[key] = batch.uptime_s - program.record.active_uptime_s
                 # The summaries locate this commit's prompts, which a backup must keep.
-                summaries = [] if program.is_finished else transaction.summaries.get(key) or []
+                summaries = (
+                    [] if program.record.is_finished else transaction.summaries.get(key) or []
+                )
                 entries.append(Entry(key, None, False, summaries))
             elif key in self._live_keys and key not in transaction.erased_calls:
                 summaries = transaction.summaries.get(key) or []
@@ -238,7 +240,7 @@ class LogWriter:
         end_number, locations = self._compaction.next_log_start, program.logged_prompts
         if not locations or PACKED_LOCATION.unpack_from(locations)[0] >= end_number:
             return 0
-        if program.retains_prompts or program.open_calls:
+        if program.record.retains_prompts or program.open_calls:
             return self._archive_prompts(program, end_number, max_bytes)
         self._drop_prompts(program)
         return 0
@@ -246,7 +248,7 @@ class LogWriter:
     def _drop_prompts(self, program: Program) -> None:
         """Drop all text of a program without open calls. Its client resends the whole prompt."""
         program.logged_prompts.clear()
-        program.dropped_prompt_count = program.call_count
+        program.record.dropped_prompt_count = program.record.call_count
         program.last_completed = None
         self._dropped_prompts.append(program.key)
 
@@ -262,7 +264,7 @@ class LogWriter:
                 break
             del locations[: PACKED_LOCATION.size]
             if length and number >= self._compaction.log_start:
-                index = program.call_count - len(locations) // PACKED_LOCATION.size
+                index = program.record.call_count - len(locations) // PACKED_LOCATION.size
                 self._archived_prompts.append((program.key, index, number, offset, length))
                 archived_bytes += PROMPT_OVERHEAD_BYTES + length
         return archived_bytes
@@ -276,7 +278,7 @@ def _compute_purge_number(batch: Batch, transaction: Transaction) -> int:
     if not (batch.programs or batch.dropped_programs or transaction.erased_calls):
         return 0
     if (transaction.moved_rows and transaction.moved_rows.dropped_keys) or any(
-        program.is_deleted and program.call_count > len(program.history)
+        program.is_deleted and program.record.call_count > len(program.history)
         for program in transaction.programs.values()
     ):
         return batch.number + 1
@@ -292,7 +294,7 @@ def _write_dormant_program(batch: Batch, program: Program) -> None:
     else:
         snapshot = ProgramSnapshot(_build_full_record(program), list(program.history.values()))
         batch.programs.append((program.key, ProgramStatus.DORMANT, encode_record(snapshot)))
-    if program.is_finished and not program.open_calls:
+    if program.record.is_finished and not program.open_calls:
         batch.dropped_prompts.append(program.key)
     program.open_calls.clear()  # Those of an exported program form reference cycles.
 
@@ -361,34 +363,7 @@ def _build_record(program: Program, calls: list[CallRecord]) -> ProgramRecord:
         members.append(
             MemberRecord(model, item.service_us, item.last_engine, item.awaits_tool_results)
         )
-    return ProgramRecord(
-        program.admitted_at,
-        program.call_count,
-        program.attained_service_us,
-        program.settled_service_us,
-        program.prefill_tokens,
-        program.decode_tokens,
-        program.delay_s,
-        "",
-        program.is_finished,
-        calls,
-        attempts,
-        program.rejection_count,
-        program.rejected_s,
-        program.retains_prompts,
-        program.dropped_prompt_count,
-        program.is_inferred,
-        program.has_ended,
-        program.session_alias,
-        abandonments=list(program.abandonments.values()) if program.abandonments else [],
-        claimants=program.claimants,
-        active_uptime_s=program.active_uptime_s,
-        members=members,
-        alias_models=program.alias_models,
-        deleted_part_hashes=program.deleted_part_hashes,
-        has_partial_history=program.has_partial_history,
-        deleted_indexes=program.deleted_indexes,
-        is_batch=program.is_batch,
-        has_root_span=program.has_root_span,
-        admissions=program.admissions,
+    abandonments = list(program.abandonments.values()) if program.abandonments else []
+    return replace(
+        program.record, calls=calls, attempts=attempts, abandonments=abandonments, members=members
     )

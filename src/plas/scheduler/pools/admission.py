@@ -31,7 +31,7 @@ class PoolAdmission:
         self, program: Program, pool: ModelPool, is_retry: bool, now: float
     ) -> tuple[ModelPool, Rejection] | None:
         """Return the first pool that rejects a program whose first call is for `pool`, if any."""
-        tenant, is_batch, pools = program.tenant, program.is_batch, [pool]
+        tenant, is_batch, pools = program.tenant, program.record.is_batch, [pool]
         self._expire_links(now)
         if (tenant, pool.model) in self._linked_at:
             # A model without engines is left out, so that its outage rejects no other's program.
@@ -50,7 +50,7 @@ class PoolAdmission:
                 return checked, rejection
         for checked in pools:
             checked.policy.record_admission(tenant, is_retry, is_batch)
-        program.admissions = {checked.model: True for checked in pools[1:]}
+        program.record.admissions = {checked.model: True for checked in pools[1:]}
         return None
 
     def admit_to_further_model(self, program: Program, pool: ModelPool, now: float) -> float | None:
@@ -58,17 +58,19 @@ class PoolAdmission:
 
         Otherwise a call to another model would be a way around the admission of `pool`.
         """
-        admissions = program.admissions
+        admissions = program.record.admissions
         if admissions.get(pool.model) or not pool.engines.can_serve():
             return None
         for model in (*program.members, pool.model):
             self._link_model(program.tenant, model, now)
         is_retry = pool.model in admissions
-        rejection = pool.policy.check_admission(program.tenant, is_retry, now, program.is_batch)
+        rejection = pool.policy.check_admission(
+            program.tenant, is_retry, now, program.record.is_batch
+        )
         admissions[pool.model] = rejection is None
         if rejection is not None:
             return rejection.retry_after_s
-        pool.policy.record_admission(program.tenant, is_retry, program.is_batch)
+        pool.policy.record_admission(program.tenant, is_retry, program.record.is_batch)
         return None
 
     def _link_model(self, tenant: str, model: str, now: float) -> None:

@@ -48,7 +48,7 @@ MAX_TOOLS_TOKENS = 32_768
 
 def get_recorded_service_us(program: Program) -> int:
     ceilings_us = sum(attempt.record.ceiling_us for attempt in program.attempts.values())
-    return program.settled_service_us + ceilings_us
+    return program.record.settled_service_us + ceilings_us
 
 
 class Attempts:
@@ -111,7 +111,13 @@ class Attempts:
             is_server_stream=call.is_streaming and engine.spec.is_server,
         )
         attempt = Attempt(
-            call, program, call.member, attempt_record, engine, call, program.attained_service_us
+            call,
+            program,
+            call.member,
+            attempt_record,
+            engine,
+            call,
+            program.record.attained_service_us,
         )
         attempt.started_at = now
         call.attempt = program.attempts[attempt_id] = link.attempts[attempt_id] = attempt
@@ -134,7 +140,7 @@ class Attempts:
             call.prompt,
             call.prompt_tokens,
             sampling,
-            program.attained_service_us,
+            program.record.attained_service_us,
             ceiling_us,
             now - call.wait_started_at,
             call.is_streaming,
@@ -178,12 +184,12 @@ class Attempts:
         decode_tokens = work.decode_tokens - record.decode_tokens
         record.service_us = work.service_us
         record.prefill_tokens, record.decode_tokens = work.prefill_tokens, work.decode_tokens
-        program.attained_service_us += service_us
+        program.record.attained_service_us += service_us
         attempt.member.service_us += service_us
-        program.prefill_tokens += prefill_tokens
-        program.decode_tokens += decode_tokens
+        program.record.prefill_tokens += prefill_tokens
+        program.record.decode_tokens += decode_tokens
         counters.service_us += service_us
-        if program.is_batch:
+        if program.record.is_batch:
             counters.batch_service_us += service_us
         counters.prefill_tokens += prefill_tokens
         counters.decode_tokens += decode_tokens
@@ -203,10 +209,13 @@ class Attempts:
     def settle(self, attempt: Attempt, charge_us: int) -> None:
         """Close the attempt and replace its ceiling by `charge_us`."""
         program, record = attempt.program, attempt.record
-        program.settled_service_us += charge_us
+        program.record.settled_service_us += charge_us
         is_pending = record.attempt_id in self._usage.totals.unreported_attempts
         self._usage.add_service(
-            program.tenant, record.service_us, 0 if is_pending else charge_us, program.is_batch
+            program.tenant,
+            record.service_us,
+            0 if is_pending else charge_us,
+            program.record.is_batch,
         )
         del program.attempts[record.attempt_id]
         link = self._hosts.by_incarnation.get(record.incarnation)
@@ -222,7 +231,9 @@ class Attempts:
         """Keep counting the usage of an attempt that is settled before its engine reports."""
         record, tenant = attempt.record, attempt.program.tenant
         if record.incarnation in self._hosts.by_incarnation:
-            item = UnreportedAttempt(tenant, record, self._usage.origin, attempt.program.is_batch)
+            item = UnreportedAttempt(
+                tenant, record, self._usage.origin, attempt.program.record.is_batch
+            )
             self._usage.totals.unreported_attempts[record.attempt_id] = item
 
     def _estimate_max_service_us(self, call: OpenCall, spec: EngineSpec) -> int:
@@ -248,7 +259,7 @@ class Attempts:
     def _update_siblings(self, program: Program) -> None:
         for sibling in program.attempts.values():
             record = sibling.record
-            service_us = program.attained_service_us - record.service_us
+            service_us = program.record.attained_service_us - record.service_us
             if service_us > sibling.notified_service_us * SERVICE_UPDATE_RATIO:
                 sibling.notified_service_us = service_us
                 command = SetService(record.engine, record.attempt_id, service_us)

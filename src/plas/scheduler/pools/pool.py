@@ -103,18 +103,18 @@ class ModelPool:
 
     def add_member(self, member: PoolMember, program: Program, now: float) -> None:
         self.members[member] = program
-        self.batch_member_count += program.is_batch
+        self.batch_member_count += program.record.is_batch
         self.policy.add_program(program, member, now)
 
     def remove_member(self, member: PoolMember, now: float) -> None:
         program = self.members.pop(member)
-        self.batch_member_count -= program.is_batch
+        self.batch_member_count -= program.record.is_batch
         self.policy.remove_program(program, member, now)
 
     def count_open_calls(self, program: Program, member: PoolMember, change: int) -> None:
         member.open_call_count += change
         self.open_call_count += change
-        if program.is_batch:
+        if program.record.is_batch:
             self.open_batch_call_count += change
 
     def tick(self, now: float) -> None:

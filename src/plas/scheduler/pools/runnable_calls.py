@@ -133,7 +133,7 @@ class RunnableCalls:
 
     def release_held_calls(self, now: float) -> None:
         held_calls, self.held_calls = self.held_calls or {}, None
-        for call in sorted(held_calls, key=lambda call: call.program.attained_service_us):
+        for call in sorted(held_calls, key=lambda call: call.program.record.attained_service_us):
             self.enqueue_call(call, now)
 
     def tick(self, now: float) -> None:

@@ -122,12 +122,12 @@ class EngineSharing:
     def _average_demands(self, pool: ModelPool, engines: list[EngineHandle]) -> dict[int, float]:
         """Return the demands of the interactive calls, and update the report's other loads."""
         calls, previous = _list_scheduled_calls(pool), self._demands.get(pool.model, {})
-        batch_calls = [call for call in calls if call.program.is_batch]
+        batch_calls = [call for call in calls if call.program.record.is_batch]
         self._batch_demands[pool.model] = _average(
             self._count_engines(batch_calls, engines) if engines else 0.0,
             self._batch_demands.get(pool.model, 0.0),
         )
-        calls = [call for call in calls if not call.program.is_batch]
+        calls = [call for call in calls if not call.program.record.is_batch]
         slot_count = sum(item.spec.max_num_seqs * item.share.fraction for item in engines)
         self._lacks_slots[pool.model] = len(calls) > slot_count
         return {

@@ -71,7 +71,7 @@ class Interval(msgspec.Struct):
 
 def get_size_group(program: Program) -> int:
     """Return the index in `CALL_COUNT_LABELS` for the program's number of calls."""
-    return bisect_left(CALL_COUNT_BOUNDS, program.call_count)
+    return bisect_left(CALL_COUNT_BOUNDS, program.record.call_count)
 
 
 class PoolStatistics:
@@ -120,7 +120,7 @@ class PoolStatistics:
 
     def record_rejection(self, program: Program, reason: str, is_first: bool, now: float) -> None:
         self._counters.programs_rejected += 1
-        self._counters.batch_programs_rejected += program.is_batch
+        self._counters.batch_programs_rejected += program.record.is_batch
         self.rejection_counts[reason] += 1
         self.rejected_program_count += is_first
         self.rejection_log.add_request(program, reason, is_first, now / self.time_scale)
@@ -132,7 +132,7 @@ class PoolStatistics:
 
     def record_admission(self, program: Program) -> None:
         self._counters.programs_admitted += 1
-        self._counters.batch_programs_admitted += program.is_batch
+        self._counters.batch_programs_admitted += program.record.is_batch
         self._intervals[-1].get_tenant(program.tenant).admitted_program_count += 1
 
     def record_completion(self, call: OpenCall, result: Call, report: Finished, now: float) -> None:
@@ -183,12 +183,12 @@ class PoolStatistics:
         slowdown = estimate_slowdown(program)
         if slowdown is None:
             return
-        slowest = self._intervals[-1].slowest_programs[program.is_batch]
+        slowest = self._intervals[-1].slowest_programs[program.record.is_batch]
         if (has_capacity := len(slowest) < MAX_PROGRAM_ROWS) or slowdown > slowest[0][0]:
             row = build_row(program, _IDLE_GETTERS)
             push = heapq.heappush if has_capacity else heapq.heapreplace
             push(slowest, (slowdown, program.key, next(self._serial_numbers), row))
-        if program.is_batch:
+        if program.record.is_batch:
             return
         group = get_size_group(program)
         self.program_slowdowns[group].observe(slowdown)

@@ -176,7 +176,9 @@ class Exporter:
             self._commits.add_reply(peer, outcome)
             return
         if (program := self._programs.by_key.get(key)) is not None:
-            is_continuable = program.is_live and program.is_inferred and not program.is_finished
+            is_continuable = (
+                program.is_live and program.record.is_inferred and not program.record.is_finished
+            )
             if program.attempts:
                 for attempt in program.attempts.values():
                     attempt.blocks_export = True

@@ -22,7 +22,7 @@ def rank_programs(shard: Shard, query: ProgramQuery, now: float) -> ProgramRanki
     programs = [
         program
         for program in shard.programs.live.values()
-        if program.is_batch == query.is_batch
+        if program.record.is_batch == query.is_batch
         and (not query.model or query.model in program.members)
     ]
     waiting = list(filter(getters["wait_s"], filter(attrgetter("open_calls"), programs)))

@@ -240,7 +240,7 @@ class _Scope:
         stride = 1 + len(self._programs) // MAX_SAMPLED_PROGRAMS
         for program in islice(self._programs, 0, None, stride):
             pool, slowdown = self._shard.pools.by_model[program.get_member().model], None
-            if program.is_batch or not self._covers(pool.model):
+            if program.record.is_batch or not self._covers(pool.model):
                 continue
             if program.open_calls:
                 slowdown = estimate_open_slowdown(program, pool.statistics.mean_call_s, self._now)

@@ -226,7 +226,7 @@ class AbandonedCalls:
         entry = self._find_repeated_call(request)
         if entry is not None:
             self._remove(entry)
-            entry.program.claimants[entry.call_id] = request.call_id
+            entry.program.record.claimants[entry.call_id] = request.call_id
         return entry
 
     def take_expired(self, now: float) -> list[OpenCall]:
@@ -264,7 +264,7 @@ class AbandonedCalls:
         entry = self._find_claimable(request.tenant, request.retry_key, is_retry=True)
         if entry is None or request.is_retry or not entry.needs_marked_retry:
             return entry
-        last_id = entry.program.claimants.get(entry.call_id, entry.call_id)
+        last_id = entry.program.record.claimants.get(entry.call_id, entry.call_id)
         return entry if last_id.startswith(request.call_id) else None
 
     def _find_claimable(

@@ -13,11 +13,12 @@ from plas.scheduler.state.records import (
     CallRecord,
     CallUpdate,
     PhaseTimes,
+    ProgramRecord,
 )
 from plas.store.interface import ProgramStatus
 
 ANY_ALIAS = ""
-"""As a key of `Program.alias_models`, stands for every alias that is not a key."""
+"""As a key of `ProgramRecord.alias_models`, stands for every alias that is not a key."""
 NO_PHASE_TIMES = PhaseTimes()
 
 
@@ -87,7 +88,7 @@ class PoolMember(msgspec.Struct, gc=False, eq=False):
     program_id: str
     model: str
     service_us: int = 0
-    """This model's share of `Program.attained_service_us`."""
+    """This model's share of `ProgramRecord.attained_service_us`."""
     last_engine: str = ""
     """Name of the engine of its latest attempt. It is stored, so it survives a takeover."""
     awaits_tool_results: bool = False
@@ -106,18 +107,8 @@ class Program(msgspec.Struct, gc=False, eq=False):
     key: str
     tenant: str
     program_id: str
-    admitted_at: float
+    record: ProgramRecord
     last_active_at: float
-    call_count: int = 0
-    attained_service_us: int = 0
-    """Reported work of all attempts: the priority key."""
-    settled_service_us: int = 0
-    """Charges of closed attempts."""
-    prefill_tokens: int = 0
-    decode_tokens: int = 0
-    delay_s: float = 0.0
-    """How much longer its final calls took than they would have alone."""
-    is_finished: bool = False
     is_deleted: bool = False
     is_live: bool = False
     """Whether its pools know it. A program that was loaded only to be read is not live."""
@@ -132,60 +123,36 @@ class Program(msgspec.Struct, gc=False, eq=False):
     last_completed: CompletedCall | None = None
     members: dict[str, PoolMember] = {}
     """By model, in the order of their first calls."""
-    alias_models: dict[str, str] = {}
-    """The model that each alias had at the program's first use."""
-    deleted_part_hashes: bytes = b""
-    """What a migration has kept of deleted parts. See `merged_programs`."""
-    deleted_indexes: frozenset[int] = frozenset()
-    """The `index` of each call that a `DeleteCall` has named."""
-    admissions: dict[str, bool] = {}
-    """Whether each model that was asked, and is not among `members`, has admitted it."""
     inherited_engines: dict[str, str] | None = None
     """By model, the `last_engine` of the program whose conversation it continues."""
     result_waiters: dict[int, dict[Waiter, None]] | None = None
     """The waiters for results, by their `after_sequence`."""
-    rejection_count: int = 0
-    rejected_s: float = 0.0
-    """From its first rejection to its admission."""
-    has_partial_history: bool = False
-    """That of `ProgramState`."""
     pending_bytes: int = 0
     """The size of the parameters of its open calls."""
-    retains_prompts: bool = False
-    """Whether any of its calls had `Submit.retains_prompt`."""
-    dropped_prompt_count: int = 0
-    """The calls up to this `CallRecord.index` have no stored prompt text."""
-    is_inferred: bool = False
-    """Whether all of its calls had `Submit.is_inferred`."""
-    has_ended: bool = False
-    """Set by `Submit.ends_program`, after which the program takes no new inferred call, and by the
-    finish of a session's explicit program. The session's next program can reuse its context."""
-    session_alias: bytes = b""
     forwarding_hash: str = ""
     """If set, this is a tombstone, and the program is stored in the slot of that session hash."""
     unstored_call_keys: list[bytes] = []
     """Its entries in the call index that have no row yet."""
     abandonments: dict[str, AbandonmentRecord] = {}
     """By call ID. A program that has ended stays live while it has any."""
-    claimants: dict[str, str] = {}
-    """For each call that a retry has claimed, the generated call ID of the latest such retry."""
     sent_result_count: int = 0
     """Its results that can still be abandoned. Until then, no second copy of it is loaded."""
-    active_uptime_s: float | None = None
-    """The retention clock at its last activity. None stands for the time of its next commit."""
     tombstone: tuple[ProgramStatus, bytes] | None = None
     """If `is_deleted`, the status and the state of its row."""
-    is_batch: bool = False
-    """Its service class, which the admission of its first call fixes."""
-    has_root_span: bool = False
-    """Whether the root of its trace has been reported, which happens only once."""
 
     def get_member(self, model: str = "") -> PoolMember:
         """Return the member for a record's `model`. If that is empty, return the first one."""
         return self.members[model] if model else next(iter(self.members.values()))
 
     def expects_calls(self) -> bool:
-        return not (self.is_finished or (self.has_ended and self.is_inferred))
+        record = self.record
+        return not (record.is_finished or (record.has_ended and record.is_inferred))
+
+
+def create_program(key: str, tenant: str, program_id: str, now: float) -> Program:
+    """Return a program without a call."""
+    record = ProgramRecord(now, 0, 0, 0, 0, 0, 0.0, "", False, [], [], retains_prompts=False)
+    return Program(key, tenant, program_id, record, now)
 
 
 class OpenCall(msgspec.Struct, gc=False, eq=False):

@@ -16,7 +16,7 @@ def erase_summaries(program: Program) -> list[CallSummary]:
     """
     erased, needed_ids = [], {call.record.parent for call in program.open_calls.values()}
     for summary in list(iterate_newest_first(program)):  # A call is final after its parent.
-        if summary.index not in program.deleted_indexes or summary.call_id in needed_ids:
+        if summary.index not in program.record.deleted_indexes or summary.call_id in needed_ids:
             needed_ids.add(summary.parent)
         elif (remainder := _remove_text(summary)) != summary:
             erased.append(summary)
@@ -40,7 +40,7 @@ def _replace_summary(program: Program, summary: CallSummary) -> None:
     encoded = encode_record(summary)
     program.history_bytes += len(encoded) - len(program.history[summary.call_id])
     program.history[summary.call_id] = encoded
-    distance_bytes = (program.call_count - summary.index + 1) * PACKED_LOCATION.size
+    distance_bytes = (program.record.call_count - summary.index + 1) * PACKED_LOCATION.size
     if (offset := len(program.logged_prompts) - distance_bytes) >= 0:
         PACKED_LOCATION.pack_into(program.logged_prompts, offset, *NO_LOCATION)
     if program.last_completed and program.last_completed.call_id == summary.call_id:

@@ -37,7 +37,9 @@ def select_page(program: Program, after_sequence: int, limit: int) -> tuple[list
     result_ids: list[int] = []
     total_bytes = 0
     summaries = map(decode_summary, islice(program.history.values(), after_sequence, None))
-    for summary in islice((s for s in summaries if s.index not in program.deleted_indexes), limit):
+    for summary in islice(
+        (s for s in summaries if s.index not in program.record.deleted_indexes), limit
+    ):
         if result_ids and total_bytes + summary.result_bytes > MAX_PAGE_BYTES:
             break
         result_ids.append(summary.result_id)

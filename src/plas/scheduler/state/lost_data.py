@@ -5,7 +5,7 @@ would let a call run again.
 """
 
 from plas.protocol.routing import split_program_key
-from plas.scheduler.state.entities import Program
+from plas.scheduler.state.entities import Program, create_program
 from plas.store.interface import ProgramStatus, Read, ReadPrompts, ReadResults, StoredProgram
 
 LOST_ROW = (ProgramStatus.DORMANT, b"")
@@ -27,4 +27,6 @@ def needs_lost_value(read: Read) -> bool:
 
 def build_lost_program(key: str, now: float) -> Program:
     """Return a program that can only be deleted. It has had at least one call."""
-    return Program(key, *split_program_key(key), now, now, call_count=1, is_finished=True)
+    program = create_program(key, *split_program_key(key), now)
+    program.record.call_count, program.record.is_finished = 1, True
+    return program

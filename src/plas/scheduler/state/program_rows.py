@@ -16,10 +16,10 @@ ColumnGetters = dict[str, Callable[[Program], Any]]
 
 def estimate_slowdown(program: Program) -> float | None:
     """Return the program's elapsed time, rejections included, over its time on an idle fleet."""
-    elapsed_s = program.last_active_at - program.admitted_at
-    if elapsed_s <= program.delay_s or program.is_deleted:
+    elapsed_s = program.last_active_at - program.record.admitted_at
+    if elapsed_s <= program.record.delay_s or program.is_deleted:
         return None
-    return (program.rejected_s + elapsed_s) / (elapsed_s - program.delay_s)
+    return (program.record.rejected_s + elapsed_s) / (elapsed_s - program.record.delay_s)
 
 
 def estimate_open_slowdown(program: Program, mean_call_s: float, now: float) -> float:
@@ -30,10 +30,10 @@ def estimate_open_slowdown(program: Program, mean_call_s: float, now: float) -> 
     open_s = now - program.last_active_at
     calls = (call for call in program.open_calls.values() if call.phase is not CallPhase.BLOCKED)
     waited_s = min(open_s, min((_compute_known_wait_s(call, now) for call in calls), default=0.0))
-    delay_s = program.delay_s + waited_s
-    alone_s = max(0.0, program.last_active_at - program.admitted_at - program.delay_s)
+    delay_s = program.record.delay_s + waited_s
+    alone_s = max(0.0, program.last_active_at - program.record.admitted_at - program.record.delay_s)
     alone_s += max(open_s - waited_s, mean_call_s)
-    return 1 + (program.rejected_s + delay_s) / alone_s
+    return 1 + (program.record.rejected_s + delay_s) / alone_s
 
 
 def _compute_known_wait_s(call: OpenCall, now: float) -> float:
@@ -66,7 +66,7 @@ def create_column_getters(get_mean_call_s: Callable[[Program], float], now: floa
 
     def measure_elapsed_s(program: Program) -> float:
         ended_at = now if program.open_calls else program.last_active_at
-        return program.rejected_s + ended_at - program.admitted_at
+        return program.record.rejected_s + ended_at - program.record.admitted_at
 
     def measure_slowdown(program: Program) -> float:
         if program.open_calls:
@@ -81,8 +81,8 @@ def create_column_getters(get_mean_call_s: Callable[[Program], float], now: floa
         "program_id": lambda program: get_public_id(program.program_id),
         "models": lambda program: tuple(program.members),
         "state": _get_state,
-        "call_count": attrgetter("call_count"),
-        "service_us": attrgetter("attained_service_us"),
+        "call_count": attrgetter("record.call_count"),
+        "service_us": attrgetter("record.attained_service_us"),
         "elapsed_s": measure_elapsed_s,
         "slowdown": measure_slowdown,
         "wait_s": measure_wait_s,

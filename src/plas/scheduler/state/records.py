@@ -158,15 +158,21 @@ class MemberRecord(Record):
 
 
 class ProgramRecord(Record):
-    """A program without its final calls. `Program` describes the fields."""
+    """A program without its final calls.
+
+    In `Program.record`, the lists are empty. The program has their items as objects.
+    """
 
     admitted_at: float
     call_count: int
     attained_service_us: int
+    """Reported work of all attempts: the priority key."""
     settled_service_us: int
+    """Charges of closed attempts."""
     prefill_tokens: int
     decode_tokens: int
     delay_s: float
+    """How much longer its final calls took than they would have alone."""
     last_engine: str
     """That of the only member of a record without `members`."""
     is_finished: bool
@@ -174,10 +180,16 @@ class ProgramRecord(Record):
     attempts: list[AttemptRecord]
     rejection_count: int = 0
     rejected_s: float = 0.0
+    """From its first rejection to its admission."""
     retains_prompts: bool = True
+    """Whether any of its calls had `Submit.retains_prompt`."""
     dropped_prompt_count: int = 0
+    """The calls up to this `CallRecord.index` have no stored prompt text."""
     is_inferred: bool = False
+    """Whether all of its calls had `Submit.is_inferred`."""
     has_ended: bool = False
+    """Set by `Submit.ends_program`, after which the program takes no new inferred call, and by the
+    finish of a session's explicit program. The session's next program can reuse its context."""
     session_alias: bytes = b""
     reserved: str = ""
     """Store schema 9 has a value in this position."""
@@ -185,20 +197,29 @@ class ProgramRecord(Record):
     """The requested names, as releases 0.3.0 and 0.4.0 have recorded them."""
     abandonments: list[AbandonmentRecord] = []
     claimants: dict[str, str] = {}
+    """For each call that a retry has claimed, the generated call ID of the latest such retry."""
     reserved_time: float | None = None
     """Store schemas 12 to 14 have a value in this position."""
     resubmission_hashes: tuple[bytes, ...] = ()
     """Only release 0.4.0 has set it."""
     active_uptime_s: float | None = None
+    """The retention clock at its last activity. None stands for the time of its next commit."""
     members: list[MemberRecord] = []
     """In the order of their first calls. Empty before store schema 15."""
     alias_models: dict[str, str] = {}
+    """The model that each alias had at the program's first use."""
     deleted_part_hashes: bytes = b""
+    """What a migration has kept of deleted parts. See `merged_programs`."""
     has_partial_history: bool = False
+    """That of `ProgramState`."""
     deleted_indexes: frozenset[int] = frozenset()
+    """The `index` of each call that a `DeleteCall` has named."""
     is_batch: bool = False
+    """Its service class, which the admission of its first call fixes."""
     has_root_span: bool = False
+    """Whether the root of its trace has been reported, which happens only once."""
     admissions: dict[str, bool] = {}
+    """Whether each model that was asked, and is not among `members`, has admitted it."""
 
 
 class ProgramSnapshot(Record):

@@ -35,7 +35,7 @@ class RejectionLog:
         if is_first:
             program_hash = hash_program(program.tenant, get_public_id(program.program_id))
             self._first_rejections.append(
-                FirstRejection(now, program.tenant, program_hash, program.is_batch)
+                FirstRejection(now, program.tenant, program_hash, program.record.is_batch)
             )
 
     def list_tenants(self, now: float) -> list[str]:
