@@ -18,6 +18,7 @@ from plas.gateway.compatible.messages_items import (
 from plas.gateway.compatible.messages_request import (
     MessagesRequest,
     ToolTranslator,
+    encode_tools_message,
     translate_request,
 )
 from plas.gateway.compatible.rendering import EncodedObject, Renderer, encode_arguments_object
@@ -27,6 +28,7 @@ from plas.gateway.compatible.requests import (
     RequestIdentity,
 )
 from plas.gateway.compatible.token_counts import count_prompt_tokens
+from plas.gateway.compatible.tool_cache import NO_TOOLS
 from plas.gateway.compatible.turns import Conversation, ItemFormat
 from plas.gateway.context import Gateway
 from plas.gateway.errors import decode_json
@@ -87,7 +89,9 @@ class TokenCountResponse(msgspec.Struct, gc=False):
 
 
 class _RawMessagesRequest(MessagesRequest[msgspec.Raw], forbid_unknown_fields=True):
-    """Messages stay encoded, because most of them are only hashed."""
+    """Messages and tools stay encoded, because most of them are only hashed."""
+
+    tools: msgspec.Raw = NO_TOOLS  # type: ignore[assignment]
 
 
 _DELTA_EVENT = (
@@ -208,7 +212,8 @@ def decode_request(
     body, extensions = _request_decoder.decode(data)
     items = restore_history(body.messages, history)
     conversation = Conversation(item_format, items, detect_separator(data))
-    call = translate_request(body, extensions, conversation.ends_with_output(), translate_tool)
+    tools_message = encode_tools_message(body.tools, translate_tool)
+    call = translate_request(body, extensions, conversation.ends_with_output(), tools_message)
     identity = _build_identity(body, call.messages, conversation)
     conversation.translate_prompt(call, prompts, is_whole)
     if body.tool_choice is not None and body.tool_choice.type in ("tool", "any"):

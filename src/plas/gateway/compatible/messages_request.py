@@ -12,10 +12,11 @@ from plas.gateway.compatible.messages_items import (
     Block,
     MessagesTool,
     translate_content,
-    translate_tool,
 )
 from plas.gateway.compatible.models import DEFAULT_MODEL, ModelName
+from plas.gateway.compatible.tool_cache import cache_translation
 from plas.gateway.compatible.turns import ItemT
+from plas.gateway.errors import decode_json
 from plas.gateway.prompts import CallInput, encode_messages, encode_tools
 from plas.gateway.sampling import (
     MAX_TOKEN_COUNT,
@@ -33,6 +34,10 @@ from plas.protocol.chat import ChatMessage
 BILLING_BLOCK_PREFIX = "x-anthropic-billing-header:"
 
 ToolTranslator = Callable[[MessagesTool, str], Tool]
+
+_tools_decoder: msgspec.json.Decoder[list[MessagesTool] | None] = msgspec.json.Decoder(
+    list[MessagesTool] | None, strict=False
+)
 
 
 class MessagesToolChoice(msgspec.Struct, gc=False):
@@ -92,11 +97,17 @@ class MessagesRequest(msgspec.Struct, Generic[ItemT], gc=False):
     cache_control: Any = None
 
 
+@cache_translation
+def encode_tools_message(encoded_tools: bytes, translate_tool: ToolTranslator) -> bytes | None:
+    tools = decode_json(_tools_decoder, encoded_tools, "`tools`") or ()
+    return encode_tools([translate_tool(tool, f"tools[{i}]") for i, tool in enumerate(tools)])
+
+
 def translate_request(
     request: MessagesRequest[msgspec.Raw],
     extensions: JsonObject,
     ends_with_output: bool,
-    translate_tool: ToolTranslator = translate_tool,
+    tools_message: bytes | None = None,
 ) -> CallInput:
     """Return the call without the items of `request.messages`.
 
@@ -108,16 +119,13 @@ def translate_request(
         if isinstance(system, list):
             system = [block for block in system if not _is_omitted_from_system(block)]
         preamble = encode_messages([ChatMessage("system", translate_content(system))])
-    tools = [
-        translate_tool(tool, f"tools[{index}]") for index, tool in enumerate(request.tools or ())
-    ]
     parameters = _build_parameters(request)
     if ends_with_output:
         parameters.continue_final_message = True
     _add_reasoning_options(request, extensions)
     return CallInput(
         preamble,
-        encode_tools(tools),
+        tools_message,
         parameters,
         extensions=extensions,
         thinking_budget_tokens=request.thinking.budget_tokens if request.thinking else None,

@@ -33,12 +33,15 @@ from plas.gateway.compatible.responses_chain import (
 from plas.gateway.compatible.responses_items import HISTORY_SEARCH, ITEM_FORMAT, InputItem
 from plas.gateway.compatible.responses_rendering import ResponseRenderer
 from plas.gateway.compatible.responses_request import (
+    FunctionChoice,
     ResponsesRequest,
     ToolCollector,
+    ToolSet,
     collect_tools,
     translate_request,
 )
-from plas.gateway.compatible.responses_tools import OfferedTool
+from plas.gateway.compatible.responses_tools import OfferedTool, ResponsesTool
+from plas.gateway.compatible.tool_cache import NO_TOOLS, cache_translation
 from plas.gateway.compatible.turns import Conversation
 from plas.gateway.context import Gateway
 from plas.gateway.errors import decode_json
@@ -49,11 +52,16 @@ from plas.protocol.chat import ChatMessage
 
 
 class _RawResponsesRequest(ResponsesRequest[msgspec.Raw], forbid_unknown_fields=True):
-    """Items stay encoded, because most of them are only hashed."""
+    """Items and tools stay encoded, because most of them are only hashed."""
+
+    tools: msgspec.Raw = NO_TOOLS  # type: ignore[assignment]
 
 
 _request_decoder = BodyDecoder(_RawResponsesRequest)
 _identity_decoder = msgspec.json.Decoder(ResponsesRequest[msgspec.Raw], strict=False)
+_tools_decoder: msgspec.json.Decoder[list[ResponsesTool] | None] = msgspec.json.Decoder(
+    list[ResponsesTool] | None, strict=False
+)
 _IDENTITY_FORMAT = replace(ITEM_FORMAT, append_item=append_tagged_item)
 
 
@@ -71,10 +79,13 @@ def decode_request(
     item_format = replace(ITEM_FORMAT, append_item=append_item or references.append_item)
     conversation = Conversation(item_format, items, detect_separator(data))
     whole_body = data if history is None else bytes(history.obj)
-    input_tools, listed_tools = find_input_tools(items, whole_body), body.tools or []
-    if input_tools:
-        body.tools = [*listed_tools, *input_tools]
-    tools = collect_tools(body)
+    input_tools, listed_tools = find_input_tools(items, whole_body), []
+    if input_tools or isinstance(body.tool_choice, FunctionChoice):
+        listed_tools = _decode_tools(body.tools)
+        all_tools, choice = [*listed_tools, *input_tools], body.tool_choice
+        tools = ToolSet(collect_tools(ResponsesRequest(tools=all_tools, tool_choice=choice)))
+    else:
+        tools = _translate_listed_tools(body.tools, collect_tools)
     call = translate_request(body, tools, extensions)
     instructions, parent = body.instructions or "", None
     if body.previous_response_id:
@@ -95,13 +106,22 @@ def decode_request(
     response_id.has_input_tools = bool(input_tools) and has_other_tools(input_tools, listed_tools)
     references.check_complete()
     return CompletionRequest(
-        _build_identity(body, dict(tools), response_id, conversation, parent),
+        _build_identity(body, tools.by_name, response_id, conversation, parent),
         call,
         conversation.translate_last_exchange,
         parent,
         requires_stored_text=True,
         rejection=references.error,
     )
+
+
+def _decode_tools(encoded_tools: bytes | msgspec.Raw) -> list[ResponsesTool]:
+    return decode_json(_tools_decoder, encoded_tools, "`tools`") or []
+
+
+@cache_translation
+def _translate_listed_tools(encoded_tools: bytes, collect_tools: ToolCollector) -> ToolSet:
+    return ToolSet(collect_tools(ResponsesRequest(tools=_decode_tools(encoded_tools))))
 
 
 def _create_decoder(gateway: Gateway, exchange: Exchange) -> RequestDecoder:

@@ -116,6 +116,12 @@ class ResponsesRequest(msgspec.Struct, Generic[ItemT], gc=False):
 ToolCollector = Callable[[ResponsesRequest[msgspec.Raw]], list[tuple[str, OfferedTool]]]
 
 
+class ToolSet:
+    def __init__(self, tools: list[tuple[str, OfferedTool]]) -> None:
+        self.by_name = dict(tools)
+        self.message = encode_tools(translate_tools(tools))
+
+
 def collect_tools(request: ResponsesRequest[msgspec.Raw]) -> list[tuple[str, OfferedTool]]:
     """Return each tool that the model sees, with its name there."""
     tools: dict[str, OfferedTool] = {}
@@ -175,19 +181,18 @@ def select_allowed_tools(
 
 def translate_request(
     request: ResponsesRequest[msgspec.Raw],
-    tools: list[tuple[str, OfferedTool]],
+    tools: ToolSet,
     extensions: JsonObject,
 ) -> CallInput:
     """Return the call without the items of `request.input`."""
     _check_fields(request, extensions)
     instructions = [ChatMessage("system", request.instructions)] if request.instructions else []
-    functions = translate_tools(tools)
-    parameters = _build_parameters(request, dict(tools))
+    parameters = _build_parameters(request, tools.by_name)
     if request.text is not None:
         _add_text_options(request.text, parameters, extensions)
     call = CallInput(
         encode_messages(instructions),
-        encode_tools(functions),
+        tools.message,
         parameters,
         extensions=extensions,
         retains_prompt=request.store is not False,

@@ -13,10 +13,10 @@ from plas.gateway.compatible.messages_request import MessagesRequest
 from plas.gateway.compatible.responses_chain import decode_schema_6_id
 from plas.gateway.compatible.responses_request import (
     ResponsesRequest,
+    ToolSet,
     collect_tools,
     iterate_tools,
     select_allowed_tools,
-    translate_request,
 )
 from plas.gateway.compatible.responses_tools import OfferedTool
 from plas.gateway.errors import build_request_error
@@ -183,8 +183,7 @@ _REVERSIONS: dict[int, Callable[[str, JsonObject], None]] = {
 def _translate_preamble(fields: JsonObject) -> tuple[bytes, str]:
     """Return the tools message of version 1, and its hash together with the instructions."""
     request = _decode(_encode(fields), type=ResponsesRequest[Any])
-    tools_message = translate_request(request, collect_legacy_tools(1, request), {}).tools_message
-    tools_message = tools_message or b""
+    tools_message = ToolSet(collect_legacy_tools(1, request)).message or b""
     return tools_message, xxh3_64_hexdigest((request.instructions or "").encode() + tools_message)
 
 
