@@ -270,23 +270,12 @@ def test_removed_stream_delivers_its_unread_tokens():
     events = [build_event({"content": token}, count) for count, token in enumerate("abc", 1)]
     reader.read_events(events[:1])
     reader.socket.recv.side_effect = [frame_chunks(events[1:])]
-    reader.poller.remove_stream(0)
+    reader.poller.remove_stream(0).read()
     reader.engine.handle_command(Abort(0, 0), reader.harness.now)
     assert reader.harness.get_result(0).decode_tokens == 3
 
 
-def test_run_keeps_more_text_than_its_record_holds():
-    reader = StreamReader()
-    tokens = [f"{index}\né" * 9 for index in range(400)]
-    events = [build_event({"content": token}, count) for count, token in enumerate(tokens, 1)]
-    for piece in split_sequence(events, [1, *range(3, 300, 7)]):
-        reader.read_events(piece)
-    assert len(reader.list_previews()) == 44
-    reader.engine.complete_request(0, reader.harness.now)
-    assert reader.harness.get_result(0).text == "".join(tokens)
-
-
-def test_call_with_several_streams_reports_progress_that_its_shard_copies():
+def test_each_stream_of_a_call_gets_the_previews():
     reader = StreamReader()
     events = [build_event({"content": token}, count) for count, token in enumerate("abc", 1)]
     reader.read_events(events[:1])
@@ -294,11 +283,6 @@ def test_call_with_several_streams_reports_progress_that_its_shard_copies():
     reader.engine.reports.clear()
     reader.engine.handle_command(Stream(0, 0, ((1, 0), (2, 0))), reader.harness.now)
     reader.read_events(events[2:])
-    assert not reader.list_previews() and reader.assemble_previews() == {TEXT_CHANNEL: "abc"}
-
-
-def test_error_of_a_read_fails_the_request():
-    reader = StreamReader()
-    reader.read_events([build_event({"content": "a"}, 1)])
-    with pytest.raises(ConnectionError, match="closed the connection"):
-        reader.read(ConnectionResetError())
+    [previews] = reader.harness.list_reports(Previews)
+    assert previews.items_by_connection[1] == previews.items_by_connection[2]
+    assert reader.assemble_previews() == {TEXT_CHANNEL: "abc"}

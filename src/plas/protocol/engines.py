@@ -310,7 +310,7 @@ class Previews(msgspec.Struct, gc=False):
     items_by_connection: dict[int, list[RoutedPreview]]
     """By the first field of a `StreamRoute`."""
     token_counts: dict[int, int]
-    """The `Progress.output_tokens` of all the engine's streams, by attempt ID."""
+    """By attempt ID, the `Progress.output_tokens` at the latest item of each open stream."""
 
 
 class PreviewBatches(Message):

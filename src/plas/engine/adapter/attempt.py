@@ -51,6 +51,7 @@ class Attempt:
         "attained_service_us",
         "cached_share",
         "ceiling_us",
+        "clock",
         "conversation",
         "dispatch",
         "has_requested_limit",
@@ -92,7 +93,8 @@ class Attempt:
         self.was_rejected = False
         self.cached_share = 0.0
         """The estimated cached part of the current request's prompt."""
-        self.output = Output(dispatch, TokenClock(now - dispatch.waited_s, dispatch.waited_s))
+        self.clock = TokenClock(now - dispatch.waited_s, dispatch.waited_s)
+        self.output = Output(dispatch, self.clock)
         self.arrived_at = self.queued_at = self.reported_at = now
         self.last_extent: WorkExtent = "none"
         # The totals of the requests that have ended.
@@ -153,7 +155,7 @@ class Attempt:
     def record_progress(self, now: float) -> None:
         if self._first_token_s is None:
             self._first_token_s = now - self.arrived_at
-        self.output.clock.record_token(now)
+        self.clock.record_token(now)
 
     def settle_request(self, extent: WorkExtent, elapsed_us: int) -> None:
         """Add the request to the totals.
@@ -189,7 +191,7 @@ class Attempt:
             self._cached_tokens = min(reported_tokens or 0, self._prompt_tokens)
 
     def build_work(self, now: float) -> Work:
-        return Work(*self._get_totals(), waited_s=now - self.output.clock.progressed_at)
+        return Work(*self._get_totals(), waited_s=now - self.clock.progressed_at)
 
     def has_unreported_output(self) -> bool:
         return self.count_decode_tokens() > self._reported_tokens
@@ -201,7 +203,7 @@ class Attempt:
         output_tokens = output.completion.token_count
         progress = Progress(*self._get_totals(), 0, "", output_tokens=output_tokens)
         self._reported_tokens, self.reported_at = progress.decode_tokens, now
-        progress.waited_s = now - self.output.clock.progressed_at
+        progress.waited_s = now - self.clock.progressed_at
         if output_tokens:
             progress.cached_tokens = int(self.cached_share * self.dispatch.prompt_tokens)
         if self.is_streaming:
@@ -229,7 +231,7 @@ class Attempt:
             cached_tokens=self._cached_tokens,
             engine_s=now - self.arrived_at,
             queue_s=self._queue_s,
-            max_wait_s=max(self.output.clock.max_wait_s, now - self.output.clock.progressed_at),
+            max_wait_s=max(self.clock.max_wait_s, now - self.clock.progressed_at),
             was_promoted=self.dispatch.priority.overdue_in_s is not None,
             tool_calls=tool_calls,
             prompt_tokens=self._prompt_tokens,

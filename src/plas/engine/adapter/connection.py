@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 
 import httptools
 
-from plas.engine.adapter.runs import Reader, Run
+from plas.engine.adapter.runs import Run
 from plas.engine.adapter.tls import TlsChannel
 
 SOCKET_OPTIONS = (
@@ -100,7 +100,7 @@ class Connection:
         self.last_chunk = b""
         """The HTTP chunk with which the parsed input ends, if it ends with a whole one."""
         self.run: Run | None = None
-        """While it is open, its poller reads the socket."""
+        """A poller keeps the run of `last_chunk` here, until `parse` replaces that chunk."""
         self._pieces: list[bytes] = []
         self.on_body = self._pieces.append  # The parser calls this without a Python frame.
         self._parser = httptools.HttpResponseParser(self)
@@ -132,7 +132,7 @@ class Connection:
             else:
                 self._start_handshake_step(tls, b"")
         if not (self._is_established or self.is_closed):
-            self._connect_timer = self._loop.call_at(connect_deadline, self.fail, TimeoutError())
+            self._connect_timer = self._loop.call_at(connect_deadline, self._fail, TimeoutError())
         return response
 
     def start_polling(self) -> None:
@@ -140,19 +140,15 @@ class Connection:
         if not self.is_closed:
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, POLLED_LOW_WATER_BYTES)
 
-    def get_reader(self) -> Reader:
-        """Unlike `recv`, the reader can raise `OSError`. The caller must then call `fail`."""
-        return self._socket if self._tls is None else self
-
     def read(self) -> None:
         """Handle what has arrived, if anything."""
-        if data := self.recv(READ_BYTES):
+        if data := self.receive():
             self.parse(data)
 
-    def recv(self, size: int) -> bytes:
+    def receive(self) -> bytes:
         """Read once. The caller must `parse` the result, unless it knows it to be whole chunks."""
         try:
-            data = self._socket.recv(size)
+            data = self._socket.recv(READ_BYTES)
             if (tls := self._tls) is None or not data:
                 is_last = not data
             elif self._request:
@@ -163,18 +159,17 @@ class Connection:
         except BlockingIOError:
             return b""
         except OSError as error:
-            self.fail(error)
+            self._fail(error)
             return b""
         if is_last:
             self.parse(data)
-            self.fail(None)
+            self._fail(None)
             return b""
         return data
 
     def parse(self, data: bytes) -> None:
         """Pass the body in `data` to the handler of the request."""
         handle_body, pieces, failure = self._handle_body, self._pieces, None
-        self._close_run()
         if handle_body is None or self._response is None or self._response.cancelled():
             self.close()
             return
@@ -185,7 +180,7 @@ class Connection:
         last_piece, body = pieces[-1] if pieces else b"", b"".join(pieces)
         pieces.clear()
         is_whole = data.endswith(b"%x\r\n%b\r\n" % (len(last_piece), last_piece))
-        self.last_chunk = last_piece if is_whole else b""
+        self.last_chunk, self.run = last_piece if is_whole else b"", None
         try:
             is_done = bool(body and handle_body(self.status, body)) or self._is_complete
         except Exception as error:
@@ -196,7 +191,7 @@ class Connection:
             if failure or self._unsent or not (self._is_complete and self._keeps_alive):
                 self.close()
 
-    def fail(self, cause: OSError | None) -> None:
+    def _fail(self, cause: OSError | None) -> None:
         """End the connection. Without a `cause`, the server has closed it in order."""
         message = "the server closed the connection"
         error: OSError | None = ConnectionError(message)
@@ -213,7 +208,6 @@ class Connection:
         if self.is_closed:
             return
         self.is_closed, self._response, self._handle_body = True, None, None
-        self._close_run()
         self._cancel_connect_timer()
         if self._is_reading:
             self._loop.remove_reader(self._socket.fileno())
@@ -247,7 +241,7 @@ class Connection:
         if self.is_closed or step.cancelled():
             return
         if error := step.result():
-            self.fail(error)
+            self._fail(error)
             return
         if self._is_reading:
             self._loop.add_reader(self._socket.fileno(), self.read)
@@ -259,7 +253,7 @@ class Connection:
             try:
                 tls.encrypt(b"".join(self._request))
             except ssl.SSLError as error:
-                self.fail(error)
+                self._fail(error)
                 return
             self._request = ()
         self._send([*self._unsent, tls.take_output()])
@@ -279,7 +273,7 @@ class Connection:
         except OSError as error:
             if self._is_established:  # A server can reject a request without reading all of it.
                 self.read()
-            self.fail(error)
+            self._fail(error)
             return
         if sent_bytes and not self._request:
             self._is_established = True
@@ -294,11 +288,6 @@ class Connection:
         elif self._is_writing and not is_blocked:
             self._loop.remove_writer(self._socket.fileno())
         self._is_writing = is_blocked
-
-    def _close_run(self) -> None:
-        if self.run is not None:
-            self.run.close()
-            self.run = None
 
     def _cancel_connect_timer(self) -> None:
         if self._connect_timer is not None:

@@ -146,7 +146,7 @@ class ServerEngine:
             attempt.update_level()
         elif isinstance(command, Stream):
             attempt.is_streaming = True
-            attempt.output.set_routes(command.stream_routes)
+            attempt.dispatch.stream_routes = command.stream_routes
             self.reports.append(attempt.build_progress(now, from_start=True))
         self.advance(now)
 
@@ -175,10 +175,10 @@ class ServerEngine:
         # The known servers send their first chunk at the first token, even if a parser holds that.
         is_start = request.first_step is None and bool(chunk.choices) and not self._is_generic
         if completion.token_count > earlier_tokens or is_start:
-            self.requests.record_tokens(request, completion.token_count, now)
+            self.requests.record_tokens(request, now)
             if not attempt.is_streamed:
                 attempt.record_progress(self.requests.estimate_first_token_time(request, now))
-                attempt.output.clock.progressed_at = now
+                attempt.clock.progressed_at = now
             attempt.record_progress(now)
         if had_output or not completion.has_output:
             return False
@@ -412,9 +412,7 @@ class ServerEngine:
         if self.is_suspected:
             return "the server is suspected"
         return_at = batching.compute_return_time(
-            attempt.output.clock.progressed_at,
-            attempt.arrived_at,
-            self._settings.promotion_threshold_s,
+            attempt.clock.progressed_at, attempt.arrived_at, self._settings.promotion_threshold_s
         )
         if now >= return_at and attempt.scheduling.level != batching.PROMOTED_LEVEL:
             return WAIT_TIMEOUT_CAUSE

@@ -165,7 +165,8 @@ class Enrolment:
 
     def cancel_operation(self, attempt_id: int) -> None:
         self._busy_counts.pop(attempt_id, None)
-        self._poller.remove_stream(attempt_id)
+        if (connection := self._poller.remove_stream(attempt_id)) is not None:
+            connection.read()  # A cancellation counts the unread output.
         if (task := self._tasks.pop(attempt_id, None)) is not None:
             task.cancel()
 
@@ -354,7 +355,7 @@ class Enrolment:
                 body, deliver_chunk, headers, sampling.is_text_completion, connections.append
             )
         finally:
-            self._poller.streams.pop(attempt_id, None)
+            self._poller.remove_stream(attempt_id)
             # An unstreamed response is delivered in this task, which can have cancelled itself.
             if self._tasks.get(attempt_id) is not get_task():
                 raise asyncio.CancelledError

@@ -109,9 +109,7 @@ def select_overdue_attempts(
         for request in queued_requests
         if (_can_move(request.attempt) if request.is_opaque else request.first_step is None)
         and now
-        >= compute_return_time(
-            request.attempt.output.clock.progressed_at, request.sent_at, threshold_s
-        )
+        >= compute_return_time(request.attempt.clock.progressed_at, request.sent_at, threshold_s)
     ]
 
 

@@ -65,7 +65,7 @@ class OpenRequest(msgspec.Struct, eq=False, gc=False):
     @property
     def received_at(self) -> float:
         """The time of the latest token, or `sent_at`."""
-        return max(self.sent_at, self.attempt.output.clock.progressed_at)
+        return max(self.sent_at, self.attempt.clock.progressed_at)
 
     def can_be_prefilling(self, now: float) -> bool:
         if self.is_opaque:
@@ -159,7 +159,7 @@ class OpenRequests:
         if self.silence_started_at is None:
             self.silence_started_at = now
 
-    def record_tokens(self, request: OpenRequest, output_tokens: int, now: float) -> None:
+    def record_tokens(self, request: OpenRequest, now: float) -> None:
         """Record new tokens, or the first ones that a parser withholds, before their attempt."""
         self.received_at = self.silence_started_at = now
         if request.is_opaque:
@@ -167,6 +167,7 @@ class OpenRequests:
         calibration = self.calibration
         if request.first_step is not None and now < calibration.next_sample_at:
             return
+        output_tokens = request.attempt.output.completion.token_count
         if request.first_step is None:
             self._record_first_tokens(request, max(output_tokens, 1), now)
         else:

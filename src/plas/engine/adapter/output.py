@@ -6,8 +6,7 @@ import msgspec
 from xxhash import xxh3_64_hexdigest
 
 from plas.engine.adapter.chunks import Chunk, Completion
-from plas.engine.adapter.run_templates import find_template
-from plas.engine.adapter.runs import NO_ROUTE, Reader, Run, RunTable, TokenClock
+from plas.engine.adapter.runs import Run, TokenClock, start_run
 from plas.engine.adapter.token_collector import TokenCollector
 from plas.protocol.chat import AnswerDetails, ToolCall, is_json
 from plas.protocol.engines import (
@@ -16,7 +15,6 @@ from plas.protocol.engines import (
     TEXT_CHANNEL,
     Dispatch,
     OutputDelta,
-    StreamRoute,
 )
 from plas.protocol.token_data import encode_token_data
 from plas.protocol.tool_call_ids import shorten_server_id
@@ -30,74 +28,52 @@ class Output:
     """
 
     def __init__(self, dispatch: Dispatch, clock: TokenClock) -> None:
-        self._completion = Completion()
+        self.completion = Completion()
+        """The output of the current request."""
         self.tokens = TokenCollector() if dispatch.sampling.returns_token_data else None
         self._dispatch = dispatch
         self._clock = clock
-        self._routes = dispatch.stream_routes
         self._streamed_lengths: dict[int, int] = {}
         self._run: Run | None = None
 
-    @property
-    def completion(self) -> Completion:
-        """The output of the current request. It can lack the text of an open run."""
-        if self._run is not None:
-            self._run.update_counts()
-        return self._completion
-
-    @property
-    def clock(self) -> TokenClock:
-        if self._run is not None:
-            self._run.update_counts()
-        return self._clock
-
     def add_chunk(self, chunk: Chunk) -> None:
         self.close_run()
-        self._completion.add_chunk(chunk)
+        self.completion.add_chunk(chunk)
 
-    def open_run(self, table: RunTable, events: bytes, reader: Reader) -> Run | None:
-        """Return a run that continues `events`, unless its previews would miss a stream or text."""
+    def open_run(self, events: bytes) -> Run | None:
+        """Return the run that continues `events`. `completion` lacks its text for now."""
         self.close_run()
-        completion, routes = self._completion, self._routes
-        if self.tokens or len(routes) > 1 or not (template := find_template(completion, events)):
-            return None
-        length = len(getattr(template.owner, template.field))
-        if not routes or self._streamed_lengths.get(template.channel) == length:
-            route, dispatch = routes[0] if routes else NO_ROUTE, self._dispatch
-            self._run = Run(table, template, reader, dispatch, route, completion, self._clock)
+        if self.tokens is None:
+            self._run = start_run(self.completion, self._clock, events)
+            self._update_previews()
         return self._run
 
     def close_run(self) -> None:
-        if (run := self._run) is not None:
-            run.close()
-            self._flush_run()
-            self._run = None
-
-    def set_routes(self, routes: tuple[StreamRoute, ...]) -> None:
-        self.close_run()
-        self._routes = routes
+        self._flush_run()
+        self._run = None
 
     def discard_completion(self) -> None:
-        self.rewind_deltas()
-        self._completion = Completion()
+        self.close_run()
+        self.completion = Completion()
         self.tokens = self.tokens and TokenCollector()
+        self.rewind_deltas()
 
     def encode_tool_calls(self) -> bytes:
-        return msgspec.json.encode(self._list_tool_calls()) if self._completion.tool_calls else b""
+        return msgspec.json.encode(self._list_tool_calls()) if self.completion.tool_calls else b""
 
     def ends_with_whole_tool_call(self) -> bool:
-        tool_calls = self._completion.tool_calls
+        tool_calls = self.completion.tool_calls
         return bool(tool_calls) and is_json(tool_calls[-1].function.arguments)
 
     def encode_details(self, is_continuation: bool) -> bytes:
         """Return `Finished.details`."""
-        usage, refusal = self._completion.usage, self._completion.refusal
+        usage, refusal = self.completion.usage, self.completion.refusal
         if usage is None and not (refusal or is_continuation):
             return b""
         details = AnswerDetails(
             usage.prompt_tokens_details if usage else None,
             usage.completion_tokens_details if usage else None,
-            self._completion.has_null_content,
+            self.completion.has_null_content,
             len(refusal),
             is_continuation,
         )
@@ -107,13 +83,14 @@ class Output:
         return encode_token_data(self.tokens.data) if self.tokens else b""
 
     def rewind_deltas(self) -> None:
-        self.close_run()
+        self._flush_run()
         self._streamed_lengths.clear()
+        self._update_previews()
 
     def take_deltas(self) -> list[OutputDelta]:
         """Return the output that has not been streamed."""
         self._flush_run()
-        completion = self._completion
+        completion = self.completion
         deltas = [
             self._take_delta(REASONING_CHANNEL, completion.reasoning),
             self._take_delta(TEXT_CHANNEL, completion.text),
@@ -128,13 +105,20 @@ class Output:
                 delta.tool_call_id, delta.tool_name = tool_call.id, tool_call.function.name
             if delta.text:
                 deltas.append(delta)
+        self._update_previews()
         return deltas
 
     def _flush_run(self) -> None:
         if (run := self._run) is not None:
             run.flush()
-            if run.is_previewed:
+            if run.routes:
                 self._streamed_lengths[run.channel] = run.offset
+
+    def _update_previews(self) -> None:
+        if (run := self._run) is not None:
+            is_streamed = self._streamed_lengths.get(run.channel) == run.offset
+            run.routes = self._dispatch.stream_routes if is_streamed else ()
+            run.attempt = self._dispatch.attempt
 
     def _take_token_deltas(self) -> Iterator[OutputDelta]:
         """These precede their text, so that the gateway can send both in one event."""
@@ -151,7 +135,7 @@ class Output:
     def _list_tool_calls(self) -> list[ToolCall]:
         """Return the tool calls, with an ID in place of any that is missing or too long."""
         dispatch, tool_calls = self._dispatch, []
-        for index, tool_call in enumerate(self._completion.tool_calls):
+        for index, tool_call in enumerate(self.completion.tool_calls):
             if not tool_call.id:
                 digest = xxh3_64_hexdigest(dispatch.prompt + dispatch.call_id.encode())
                 tool_call.id = f"call_{digest}{index}"
