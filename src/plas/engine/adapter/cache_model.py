@@ -5,6 +5,7 @@ The model holds the device's contexts, and `TierLearner` predicts which others t
 
 import math
 import statistics
+from collections import OrderedDict
 from typing import NamedTuple
 
 import msgspec
@@ -64,7 +65,7 @@ class CacheModel:
         self._cache_tokens = cache_tokens
         self._cache = PrefixCache()
         self._context_tokens = 0
-        self._owners_by_session: dict[str | None, Owner] = {}
+        self._owners_by_session: OrderedDict[str | None, Owner] = OrderedDict()
         self._evicted: dict[Owner, None] = {}
 
     def open_session(self, dispatch: Dispatch) -> str:
@@ -73,7 +74,7 @@ class CacheModel:
         session_id = build_session_id(dispatch.tenant, dispatch.program_id)
         sessions[session_id] = sessions.pop(session_id, (dispatch.tenant, dispatch.program_id))
         if len(sessions) > MAX_SESSION_COUNT:
-            del sessions[next(iter(sessions))]
+            sessions.popitem(last=False)
         return session_id
 
     def match_prompt(self, dispatch: Dispatch, now: float) -> PromptMatch:

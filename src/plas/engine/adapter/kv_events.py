@@ -5,6 +5,8 @@ program's newest block therefore starts the eviction of its whole context, and o
 tracked.
 """
 
+from collections import OrderedDict
+
 import msgspec
 
 from plas.engine.simulated.prefix_cache import Owner
@@ -53,7 +55,8 @@ class NewestBlocks:
 
     def __init__(self) -> None:
         self.by_owner: dict[Owner, BlockHash] = {}
-        self._owners: dict[BlockHash, Owner] = {}
+        self._owners: OrderedDict[BlockHash, Owner] = OrderedDict()
+        """A `dict` would scan its deleted entries to find the oldest."""
 
     def store_block(self, block_hash: BlockHash, owner: Owner) -> None:
         self.remove_blocks([block_hash, self.by_owner.get(owner, block_hash)])
