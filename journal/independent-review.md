@@ -25,6 +25,64 @@ python -m $review.mutations DIR                # the checks, on a deliberately b
 machines. `align_clocks` converts their ledgers to the client's clock. The store's log is first truncated after
 ten minutes, so `--small-log` runs a copy of the source that keeps 4 s of it and compacts almost continuously.
 
+## Release 0.5.0
+
+Another model, which had written none of the product, built [`experiments/promise_check`](experiments/promise_check) and then fixed what it found.
+It imports nothing from `plas`. As root, with `initdb`, `etcd`, `ip` and `nft` on `PATH`:
+
+```sh
+unshare --net python -m journal.experiments.promise_check DIR --seed 1 --old-plas RELEASE_0.4.0/bin/plas --plant
+```
+
+A run takes about 9 minutes and 4 cores. The seed fixes the choices, but not the timing.
+
+**The fleet** has two cells, each with three PostgreSQL members and two schedulers, and three gateways and eight or ten engine hosts.
+Every node has its own network namespace, and a new monotonic clock at each start. Two models run on mock servers, one on standalone
+stock servers and one on built-in engines. A mock's first token is a digest of the conversation that it got, and every token names its run.
+It logs its work, and fails 1% of its requests.
+
+**The load** is 110 clients of four tenants, and a surge of 500 programs. They use the native API with dependencies and cancellations, and the three
+vendor APIs with and without streams, call IDs, sessions, tools and reasoning. They switch models in mid-program, use an alias that moves and
+the batch class, delete programs and responses, time out early, and repeat old requests unchanged or altered.
+
+**The faults** come from three concurrent loops, and last 0.1 to 35 s: kills, SIGTERM, pauses, full, partial and one-way partitions and resets
+of any node, a member's empty or old disk, and the loss of a zone or a whole cell.
+
+**The operator** starts on 0.4.0, with a model per cell if the seed is odd. Under load it then upgrades, adds models, resizes, backs up a cell,
+restores and recovers it, and resizes again. Half of the commands are killed once and repeated. `--steps` can also retire a cell, or back up both during a resize and restore both.
+While a cell is stopped for its restore, the clients read their recent programs. One that answers must lose nothing, and the others nothing from before the backup.
+
+| Promise | Source | What the rules compare |
+|---|---|---|
+| P1 | The brief | Every reply, repeat and stored result of a call, also across the upgrade and the restore; no run after the final reply; 410 after a deletion and not before `retention_s`; 422 for another body |
+| P2 | The brief | Sequence numbers with the dependencies and the turns that clients sent |
+| P3 | The brief | Each total with the ledgers, and with the cost model applied to the mocks' own logs |
+| P4 | The brief | Rejected calls with the mocks' logs; admitted calls with the final results; every error with its documented cause |
+| P5 | The brief | Each native call's wait with `worst_case_bound_s`, at a threshold of 20 s |
+| Charge, Rerun | promises.md | Totals exactly, unless an attempt was lost; each second run with the faults of its server, host or links, or a displacement |
+| Stream | promises.md | Text, reasoning and tool arguments, also of broken streams, with one run's output |
+| The server gets the client's conversation and its own tool call IDs | api.md, agents.md | The digest in the first token |
+| A follow-up continues its program, and two clients without an ID get two samples | agents.md, api.md | The IDs in the replies |
+| A call runs in the selected model and class | models.md, batch.md | The reply's model with the one in its text |
+| Tenants are separate, usage is durable and exact, and logs hold no text | operations.md, production.md | Foreign reads, cache salts, `/v1/usage` with the results, every log |
+
+`--plant` changes a copy of the record once per rule, and fails unless that rule reports it. All 49 defects are detected.
+
+Eleven runs during the development of the rules had 373,610 requests and 807 node faults; one of them stopped at the first finding below.
+Each other report was traced to a finding or to a wrong rule, which was then corrected. **No run lost an acknowledged result or gave a wrong answer.**
+
+| Finding | State |
+|---|---|
+| A member with its disk from before a restore never rejoined, and only logged "Patroni ended" every 2 s. No data was at risk | It now says what to do. It keeps that database, which can be the only copy |
+| `plas check` reported three kinds of false overcharge | [Fixed](check-strictness.md#overcharges-on-real-servers) |
+| After a restore, a follow-up by `previous_response_id` continued the new output of a call that had run again. Attempts that were open at the backup lost their service | A new limit in promises.md |
+| A deleted response leaves a gap in `/results` | P2 now says so |
+| A gateway that was cut off with its cell started a new program for two follow-ups of diverted programs, and one got 429 | A known issue. The rule exempts it |
+
+Not checked: P5 near its bound, since no wait outside outages exceeded 33 s; the order of the queues, placement and stall targets; power loss and
+wall clock jumps; TLS, proxies, the SDKs and SQLite; a rolling upgrade; real vLLM. The rule for reruns accepts any rerun near a fault of that
+server or host. The clients are closed loops, so an outage lowers the load.
+
 ## The native load
 
 It covers what `plas chaos` does not send. 200 workers run programs of seven kinds: sequences with

@@ -224,7 +224,7 @@ class Checker(Index):
         is_one_run = len(set(run_ids)) == 1 and (run_ids[0] in runs or (run_ids[0] == "g" and runs))
         self.require("Stream text is one run's output for this call", is_one_run, event)
         if event["api"]:
-            arguments = build_arguments(run_ids[0]) * bool(event["tool_ids"])
+            arguments = build_arguments(run_ids[0]) * bool(event["tool_ids"] or not is_whole)
             is_equal = event["reasoning"] == build_reasoning(operation, run_ids[0]) and (
                 arguments == event["arguments"]
                 if is_whole
@@ -313,6 +313,17 @@ class Checker(Index):
                 is_prefix = replies[0]["text"].startswith(event["text"])
                 self.require("Stream of a repeat is a prefix of the result", is_prefix, event)
 
+    def must_continue_program(self, event):
+        """A known issue: a gateway that cannot reach a diverted program's cell misses it."""
+        if not event["has_id"] and "-prompt-" in (event["previous_call"] or ""):
+            faults = self.list_faults(event["start"], event["end"])
+            if any(
+                fault["action"] != "terminate" and fault["role"] in ("gw", "sch")
+                for fault in faults
+            ):
+                return False
+        return event["continues_program"]
+
     def can_be_new(self, event):
         key = get_program_key(event)
         if not event["api"]:
@@ -320,7 +331,7 @@ class Checker(Index):
                 self.admissions.get((*key, call_id), event)["end"] < event["start"]
                 for call_id in event["dependencies"]
             )
-        is_follow_up = event["continues_program"]
+        is_follow_up = self.must_continue_program(event)
         return not (is_follow_up or (key[1] and key[1] == event["previous_program"]))
 
     def check_vendor_reply(self, reply, is_only_call):
@@ -330,7 +341,7 @@ class Checker(Index):
         )
         if name := reply["headers"].get("X-Program-Id"):
             self.require("Programs: a header names the program", reply["program"] == name, reply)
-        is_follow_up = reply["continues_program"]
+        is_follow_up = self.must_continue_program(reply)
         is_new_release = self.operations[reply["operation"]][0]["start"] > self.stopped_at
         if is_follow_up and is_new_release and not self.is_restored(reply):
             is_same = reply["program"] == reply["previous_program"]

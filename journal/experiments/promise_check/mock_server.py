@@ -165,6 +165,7 @@ class MockServer:
                     await send_delta({"tool_calls": [call]})
                     for fragment in re.findall(".{1,9}", arguments):
                         await asyncio.sleep(2 * TOKEN_INTERVAL_S)
+                        token_count += 1
                         call = {"index": 0, "function": {"arguments": fragment}}
                         await send_delta({"tool_calls": [call]})
                 else:
