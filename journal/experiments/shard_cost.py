@@ -27,8 +27,10 @@ from plas.deploy.policies import create_policy
 from plas.engine.host.group import EngineGroup
 from plas.engine.simulated.engine import SimulatedEngine
 from plas.protocol import calls
-from plas.protocol.engines import CommandFrame, EngineSpec, Hello, ReportFrame, Sampling
+from plas.protocol.engines import EngineSpec
+from plas.protocol.frames import CommandFrame, Hello, ReportFrame
 from plas.protocol.multiplex import ConnectionId
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits, PolicySettings
 from plas.protocol.wire import ToScheduler

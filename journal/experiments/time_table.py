@@ -119,7 +119,8 @@ def install_probes(directory):
     rpc.Connection._write_messages = write_unlogged_messages
     if "scheduler" in sys.orig_argv:
         from plas.protocol.calls import CallState, Submit
-        from plas.protocol.engines import CommandFrame, Dispatch, Finished, ReportFrame
+        from plas.protocol.engines import Dispatch, Finished
+        from plas.protocol.frames import CommandFrame, ReportFrame
         from plas.scheduler.server.driver import CommitPipeline, SchedulerServer
 
         original_receive_messages = SchedulerServer.receive_messages

@@ -9,16 +9,15 @@ from plas.engine.host.group import EngineGroup
 from plas.engine.host.hosted_engine import HostedEngine
 from plas.protocol.engines import (
     Abort,
-    CommandFrame,
     EngineFailed,
     EngineShare,
     Finished,
-    PoolClaim,
     PreviewBatches,
     Previews,
     ReturnCalls,
     Stream,
 )
+from plas.protocol.frames import CommandFrame, PoolClaim
 from tests.engine.server_harness import Harness, build_dispatch
 
 

@@ -8,7 +8,8 @@ from collections.abc import Callable
 
 from plas.engine.simulated.engine import SimulatedEngine
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
-from plas.protocol.engines import Dispatch, EngineSpec, Finished, Grant, Progress, Sampling
+from plas.protocol.engines import Dispatch, EngineSpec, Finished, Grant, Progress
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import SEGMENT_BYTES, count_tokens, pack_segment
 from plas.protocol.settings import PolicySettings
 

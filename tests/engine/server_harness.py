@@ -11,7 +11,8 @@ from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.server_info import ServerInfo
 from plas.protocol.calls import PromptPart
-from plas.protocol.engines import Dispatch, EngineSpec, Finished, Sampling
+from plas.protocol.engines import Dispatch, EngineSpec, Finished
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import count_tokens, pack_segment
 from plas.protocol.settings import Limits, PolicySettings
 

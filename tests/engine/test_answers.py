@@ -13,7 +13,8 @@ from plas.engine.adapter.chunks import Chunk, Delta, FunctionDelta, ToolCallDelt
 from plas.engine.adapter.client import ServerError, _ResponseParser
 from plas.protocol.calls import PromptPart
 from plas.protocol.chat import decode_tool_calls
-from plas.protocol.engines import Progress, Sampling
+from plas.protocol.engines import Progress
+from plas.protocol.sampling import Sampling
 from tests.engine.server_harness import Harness
 
 USAGE = {

@@ -16,7 +16,8 @@ from plas.engine.adapter.requests import select_max_tokens
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.token_count import TokenCounter
 from plas.protocol.calls import PromptPart
-from plas.protocol.engines import Dispatch, Sampling
+from plas.protocol.engines import Dispatch
+from plas.protocol.sampling import Sampling
 from tests.engine.server_harness import PROMPT_PARTS
 
 LIMIT_TOKENS, ESTIMATED_TOKENS = 10_000, 100

@@ -11,7 +11,7 @@ from plas.engine.adapter.client import ServerError
 from plas.engine.adapter.conversation import assemble_conversation
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.token_count import TokenCounter
-from plas.protocol.engines import Sampling
+from plas.protocol.sampling import Sampling
 from tests.engine.server_harness import PROMPT_PARTS
 
 REJECTION = "min_tokens must be less than or equal to max_tokens=20, got 1025."

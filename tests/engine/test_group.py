@@ -4,15 +4,9 @@ import random
 
 from plas.engine.host.group import EngineGroup
 from plas.engine.simulated.engine import SimulatedEngine
-from plas.protocol.engines import (
-    CommandFrame,
-    Dispatch,
-    Drained,
-    EngineSpec,
-    Progress,
-    Sampling,
-    Stream,
-)
+from plas.protocol.engines import Dispatch, Drained, EngineSpec, Progress, Stream
+from plas.protocol.frames import CommandFrame
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import PolicySettings
 from tests.engine.server_harness import Harness

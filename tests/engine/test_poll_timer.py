@@ -10,7 +10,8 @@ import pytest
 
 from plas.engine.host.group import TICKS_PER_S, EngineGroup
 from plas.engine.host.poll_timer import SLICE_COUNT, PollTimer, select_slice
-from plas.protocol.engines import CommandFrame, EngineSpec
+from plas.protocol.engines import EngineSpec
+from plas.protocol.frames import CommandFrame
 
 
 @pytest.mark.parametrize("shard_count", [1, 2, 3, 10, 18])

@@ -12,7 +12,8 @@ from plas.engine.adapter.enrolment import Enrolment
 from plas.engine.adapter.requests import Request
 from plas.engine.host.group import EngineGroup
 from plas.engine.host.prompt_cache import ENTRY_OVERHEAD_BYTES, PromptCache
-from plas.protocol.engines import Abort, CommandFrame, DropPrompts
+from plas.protocol.engines import Abort, DropPrompts
+from plas.protocol.frames import CommandFrame
 from plas.protocol.settings import HOST_LEASE_S, Limits
 from tests.engine.server_harness import Harness
 from tests.engine.test_group import build_dispatch

@@ -11,7 +11,7 @@ from plas.engine.adapter.conversation import InvalidPromptError, assemble_conver
 from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.server_info import ServerInfo
 from plas.protocol.calls import Call, PromptPart, Timing
-from plas.protocol.engines import Sampling
+from plas.protocol.sampling import Sampling
 from tests.engine.server_harness import Harness
 
 USER = {"role": "user", "content": "hello"}

@@ -3,8 +3,9 @@
 import pytest
 
 from plas.engine.adapter.timeouts import QUEUE_TIMEOUT_S
-from plas.protocol.engines import EngineStatus, Sampling
+from plas.protocol.engines import EngineStatus
 from plas.protocol.priority import Priority
+from plas.protocol.sampling import Sampling
 from tests.engine.server_harness import Harness
 
 PROMOTED = Priority(overdue_in_s=0.0)

@@ -22,11 +22,11 @@ from plas.protocol.engines import (
     Grant,
     OutputDelta,
     Progress,
-    Sampling,
     SetService,
     Stream,
 )
 from plas.protocol.priority import PREEMPTED_CAUSE, WAIT_TIMEOUT_CAUSE, Priority
+from plas.protocol.sampling import Sampling
 from plas.protocol.settings import Limits
 from tests.engine.server_harness import (
     CONTEXT_TOKENS,

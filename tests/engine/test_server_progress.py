@@ -13,8 +13,9 @@ from plas.engine.adapter.load_tracker import LoadTracker
 from plas.engine.adapter.moves import PREEMPTION_DELAY_S
 from plas.engine.adapter.slots import QUEUED_DELAY_S
 from plas.engine.adapter.timeouts import TIMEOUT_GROWTH_RATIO, TOKEN_TIMEOUT_S, is_stalled
-from plas.protocol.engines import EngineStatus, Finished, Sampling
+from plas.protocol.engines import EngineStatus, Finished
 from plas.protocol.priority import WAIT_TIMEOUT_CAUSE, Priority
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits
 from tests.engine.server_harness import THRESHOLD_S, Harness

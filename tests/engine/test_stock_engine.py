@@ -8,8 +8,9 @@ import pytest
 from plas.bench.simulator.stock_engine import StockEngine
 from plas.engine.adapter.calibration import IDLE_INTERVAL_S
 from plas.protocol.cost_model import DEFAULT_COST_MODEL, PS_PER_S, CostModel
-from plas.protocol.engines import Dispatch, EngineSpec, EngineStatus, Finished, Sampling
+from plas.protocol.engines import Dispatch, EngineSpec, EngineStatus, Finished
 from plas.protocol.priority import Priority
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits, PolicySettings
 

@@ -13,8 +13,9 @@ from plas.engine.adapter.chunks import Usage
 from plas.engine.adapter.tier_learner import Delay, TierLearner
 from plas.engine.simulated.context_store import create_shared_store
 from plas.protocol.cost_model import DEFAULT_COST_MODEL, HOST_TIER_PRESETS, HostTier
-from plas.protocol.engines import EngineSpec, EngineStatus, Finished, Sampling
+from plas.protocol.engines import EngineSpec, EngineStatus, Finished
 from plas.protocol.priority import Priority
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import count_tokens, pack_segment
 from plas.protocol.settings import Limits, PolicySettings
 from plas.protocol.tiers import NO_LOADS, NO_TIERS, StoredContext

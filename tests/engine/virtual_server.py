@@ -16,7 +16,8 @@ from plas.engine.adapter.health import STALL_TIMEOUT_S
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.host.prompt_cache import PromptCache
 from plas.protocol.calls import PromptPart
-from plas.protocol.engines import EngineSpec, Finished, Sampling
+from plas.protocol.engines import EngineSpec, Finished
+from plas.protocol.sampling import Sampling
 from plas.runtime.config import ClusterConfig
 from tests.engine.server_harness import CONTEXT_TOKENS, build_dispatch
 from tests.fault_simulation.fleet.event_loop import Process, Simulation

@@ -5,7 +5,7 @@ from itertools import count
 
 from plas.protocol import calls
 from plas.protocol.calls import Wait
-from plas.protocol.engines import Sampling
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
 from tests.fault_simulation.nodes import PeerNode
 

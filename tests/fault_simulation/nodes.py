@@ -7,7 +7,8 @@ import msgspec
 from plas.deploy.policies import create_policy
 from plas.engine.host.group import EngineGroup
 from plas.engine.simulated.engine import SimulatedEngine
-from plas.protocol.engines import EngineSpec, Hello, ReportFrame, Work
+from plas.protocol.engines import EngineSpec, Work
+from plas.protocol.frames import Hello, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.wire import Announcement
 from plas.scheduler.core.programs import decode_snapshot

@@ -5,7 +5,8 @@ from itertools import count
 from msgspec.structs import replace
 
 from plas.deploy.policies import create_policy
-from plas.protocol.engines import EngineSpec, Finished, Sampling
+from plas.protocol.engines import EngineSpec, Finished
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import count_tokens, pack_segment
 from plas.protocol.settings import Limits, PolicySettings
 from plas.scheduler.state.entities import (

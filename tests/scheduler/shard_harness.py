@@ -4,18 +4,9 @@ from itertools import count
 
 from plas.deploy.policies import create_policy
 from plas.protocol import calls
-from plas.protocol.engines import (
-    CommandFrame,
-    Dispatch,
-    EngineSpec,
-    Finished,
-    Hello,
-    Poll,
-    Polled,
-    ReportFrame,
-    Sampling,
-    Snapshot,
-)
+from plas.protocol.engines import Dispatch, EngineSpec, Finished, Poll, Polled, Snapshot
+from plas.protocol.frames import CommandFrame, Hello, ReportFrame
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import build_segment, pack_segment
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S, Limits, PolicySettings
 from plas.protocol.statistics import GetStats

@@ -6,7 +6,8 @@ from collections import deque
 import pytest
 
 from plas.protocol import calls
-from plas.protocol.engines import Dispatch, Sampling
+from plas.protocol.engines import Dispatch
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
 from plas.scheduler.validation import validate_state
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished

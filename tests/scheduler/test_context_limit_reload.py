@@ -5,7 +5,7 @@ import pytest
 
 from plas.engine.adapter.token_count import DEFAULT_LIMIT_TOKENS
 from plas.protocol import calls
-from plas.protocol.engines import Sampling
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits
 from tests.engine.server_harness import Harness as ServerHarness

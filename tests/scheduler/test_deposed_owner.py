@@ -8,7 +8,8 @@ import pytest
 from plas.deploy.policies import create_policy
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.server import build_gateway, check_health
-from plas.protocol.engines import CommandFrame, EngineSpec, Hello, ReportFrame, Snapshot
+from plas.protocol.engines import EngineSpec, Snapshot
+from plas.protocol.frames import CommandFrame, Hello, ReportFrame
 from plas.protocol.wire import Announcement
 from plas.runtime.config import CellSettings, ClusterConfig
 from plas.scheduler.server.driver import SchedulerServer

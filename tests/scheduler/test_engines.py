@@ -13,8 +13,8 @@ from plas.protocol.engines import (
     EngineStatus,
     OutputDelta,
     Progress,
-    ReportFrame,
 )
+from plas.protocol.frames import ReportFrame
 from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.priority import PREEMPTED_CAUSE
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished

@@ -6,7 +6,8 @@ import pytest
 
 from plas.protocol import calls
 from plas.protocol.calls import Wait
-from plas.protocol.engines import Dispatch, Progress, Sampling
+from plas.protocol.engines import Dispatch, Progress
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits
 from plas.scheduler.state import reads

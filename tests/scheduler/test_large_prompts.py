@@ -8,7 +8,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from plas.protocol import calls
-from plas.protocol.engines import CommandFrame, Dispatch, Sampling
+from plas.protocol.engines import Dispatch
+from plas.protocol.frames import CommandFrame
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import build_segment, pack_segment
 from plas.scheduler.core import submission
 from plas.scheduler.state import history, hosts

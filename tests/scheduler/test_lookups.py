@@ -6,8 +6,9 @@ from collections import deque
 import pytest
 
 from plas.protocol import calls
-from plas.protocol.engines import Dispatch, Sampling
+from plas.protocol.engines import Dispatch
 from plas.protocol.routing import build_program_key
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
 from plas.protocol.usage import GetUsage
 from plas.scheduler.core import lookups

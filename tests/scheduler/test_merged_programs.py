@@ -4,8 +4,8 @@ import pytest
 
 from plas.protocol.call_keys import hash_id
 from plas.protocol.calls import GetCall, Submit
-from plas.protocol.engines import Sampling
 from plas.protocol.models import ModelEntry, ModelTable
+from plas.protocol.sampling import Sampling
 from plas.scheduler.core.merged_programs import hash_deleted_model, resolve_call_ids
 from plas.scheduler.core.submission import RequestError, build_duplicate_id, find_submitted_call
 from plas.scheduler.state.commits import encode_record

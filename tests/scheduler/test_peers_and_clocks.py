@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from plas.deploy.policies import create_policy
-from plas.protocol.engines import Hello
+from plas.protocol.frames import Hello
 from plas.protocol.settings import HOST_LEASE_S
 from plas.protocol.wire import Ping
 from plas.scheduler.log.retention_clock import MAX_TICK_S

@@ -2,7 +2,8 @@ import pytest
 
 from plas.protocol import calls
 from plas.protocol.calls import Wait
-from plas.protocol.engines import Abort, Dispatch, Poll, Polled, Progress, Sampling
+from plas.protocol.engines import Abort, Dispatch, Poll, Polled, Progress
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits
 from plas.store.interface import ReadProgram, ReadResults

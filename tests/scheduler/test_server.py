@@ -9,7 +9,9 @@ import pytest
 from plas.deploy.policies import create_policy
 from plas.protocol import calls
 from plas.protocol.base import Reply
-from plas.protocol.engines import PreviewBatches, ReportFrame, Sampling
+from plas.protocol.engines import PreviewBatches
+from plas.protocol.frames import ReportFrame
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits, TenantSettings
 from plas.protocol.usage import GetUsage

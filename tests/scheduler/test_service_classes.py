@@ -4,8 +4,9 @@ import pytest
 
 from plas.policy.interface import Rejection
 from plas.protocol import calls
-from plas.protocol.engines import Dispatch, Sampling
+from plas.protocol.engines import Dispatch
 from plas.protocol.moves import Redirect
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import Limits, TenantSettings
 from plas.protocol.usage import sum_usage

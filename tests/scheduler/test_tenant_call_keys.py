@@ -3,7 +3,7 @@
 import pytest
 
 from plas.protocol import call_keys, calls
-from plas.protocol.engines import Sampling
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
 from tests.scheduler.shard_harness import GATEWAY_PEER
 

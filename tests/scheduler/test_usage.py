@@ -5,7 +5,8 @@ import random
 import pytest
 
 from plas.protocol import calls
-from plas.protocol.engines import Dispatch, Progress, ReportFrame
+from plas.protocol.engines import Dispatch, Progress
+from plas.protocol.frames import ReportFrame
 from plas.protocol.usage import MergeUsage, TenantUsage, UsageRecord, sum_usage
 from tests.scheduler.shard_harness import build_finished
 from tests.scheduler.test_log import SMALL_LIMITS

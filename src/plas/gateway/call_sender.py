@@ -11,7 +11,7 @@ from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.pending import Resubmitter
 from plas.gateway.steps import Resume, Step, Steps
 from plas.protocol.calls import CallHashes, Error, Submit, Wait
-from plas.protocol.engines import Sampling
+from plas.protocol.sampling import Sampling
 
 _ABSENCE_CODES = ("call_not_found", "program_not_found")
 

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 
 from plas.gateway.pending import Operation, ShardQueue, Usage
 from plas.protocol.calls import AnyReply
-from plas.protocol.engines import CommandFrame
+from plas.protocol.frames import CommandFrame
 from plas.protocol.slots import SlotMapCache
 from plas.protocol.wire import PeerRole
 from plas.runtime.config import ClusterConfig

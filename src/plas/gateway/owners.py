@@ -29,7 +29,8 @@ from plas.gateway.sessions import apply_session, forward_request, hide_stored_id
 from plas.gateway.timers import TimerWheel
 from plas.protocol import calls
 from plas.protocol.calls import AnyReply, Request, Submit, Wait
-from plas.protocol.engines import CommandFrame, RoutedPreview
+from plas.protocol.engines import RoutedPreview
+from plas.protocol.frames import CommandFrame
 from plas.protocol.moves import Move, MoveNeeded, MoveOutcome, Redirect
 from plas.protocol.routing import SESSION_SEPARATOR, split_program_key
 from plas.protocol.slots import ShardAddress, SlotMap, SlotMapCache

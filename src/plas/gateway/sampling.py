@@ -7,7 +7,7 @@ import msgspec
 
 from plas.gateway.errors import build_request_error, decode_json
 from plas.protocol.chat import FunctionCall, ToolCall
-from plas.protocol.engines import Sampling
+from plas.protocol.sampling import Sampling
 from plas.protocol.translation import DISABLE_THINKING_OPTION
 
 MAX_TOKEN_COUNT = 1 << 24

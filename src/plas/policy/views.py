@@ -7,7 +7,8 @@ A policy narrows it to its own type.
 from collections.abc import Collection, Mapping
 from typing import Protocol
 
-from plas.protocol.engines import EngineShare, EngineSpec, Sampling
+from plas.protocol.engines import EngineShare, EngineSpec
+from plas.protocol.sampling import Sampling
 from plas.protocol.tiers import StoredContext
 
 

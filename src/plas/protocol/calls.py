@@ -12,9 +12,10 @@ from typing import Literal
 import msgspec
 
 from plas.protocol.base import Message, Reply
-from plas.protocol.engines import TEXT_CHANNEL, Sampling
+from plas.protocol.engines import TEXT_CHANNEL
 from plas.protocol.moves import ResizeReply
 from plas.protocol.multiplex import ConnectionId
+from plas.protocol.sampling import Sampling
 from plas.protocol.statistics import (
     ShardStats,
 )

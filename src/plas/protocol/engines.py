@@ -1,8 +1,4 @@
-"""Messages between a shard's owner and an engine host.
-
-The owner attaches a host's engines under a generation, which rises with every attachment and
-takeover. Within a generation both directions carry numbered frames: a repeated frame is dropped,
-and a missing one ends the generation. Each generation starts with a `Snapshot`.
+"""The commands of a shard's owner to an engine host, and the host's reports. `frames` carry them.
 
 `engine` is an engine's index on its host. Durations are in model seconds.
 """
@@ -14,65 +10,12 @@ import msgspec
 from plas.protocol.base import Message
 from plas.protocol.cost_model import DEFAULT_COST_MODEL, MAX_NUM_SEQS, CostModel, HostTier
 from plas.protocol.priority import BACKGROUND_PRIORITY, Priority
+from plas.protocol.sampling import Sampling
 from plas.protocol.tiers import NO_STORED_CONTEXT, NO_TIERS, StoredContext, TierEstimate
 
 SIMULATED_MODEL = "simulated"
 UNKNOWN_CONTEXT_TOKENS = 1 << 31
 """In comparisons, this stands for an `EngineSpec.context_tokens` of None."""
-
-
-class _SamplingOptions(msgspec.Struct):
-    temperature: float | None = None
-    top_k: float | None = None
-    seed: int | None = None
-
-
-class Sampling(msgspec.Struct, array_like=True, gc=False):
-    """How the output is generated. Only `max_tokens` may influence scheduling."""
-
-    max_tokens: int
-    simulated_output_tokens: int | None = None
-    ignore_eos: bool = False
-    options: bytes = b""
-    """A JSON object of further chat completions parameters, or empty."""
-    simulated_tool_calls: bytes = b""
-    """If not empty, a simulated engine completes the call with these `Finished.tool_calls`."""
-    request_id: str = ""
-    traceparent: str = ""
-    """If not empty, a real server receives these as `X-Request-Id` and `traceparent`."""
-    thinking_budget_tokens: int | None = None
-    """Limits the reasoning, on a server that separates it from the answer."""
-    truncates_prompt: bool = False
-    """A prompt that exceeds the context loses its start, instead of failing."""
-
-    is_streamed: bool = False
-    """The client has asked for a stream, which a real server parses differently."""
-    has_exact_max_tokens: bool = False
-    """A real server gets `max_tokens` even beyond its context, and its rejection is the result."""
-    has_default_max_tokens: bool = False
-    """The client has set no `max_tokens`."""
-    context_tokens: int = 0
-    """The `Limits.context_tokens` at the call's admission, or 0 if it was not recorded."""
-    shortens_tool_call_ids: bool = False
-    """The gateway adds the program to each tool call ID, which must leave enough space for it."""
-    shares_cache: bool = False
-    """The gateway has no API keys, so a real server need not separate its tenants' caches."""
-    returns_token_data: bool = False
-    """`options` ask for log probabilities or token IDs, which only real servers have."""
-    is_text_completion: bool = False
-    """The messages are those of `split_prompt`, and a real server applies no chat template."""
-
-    def get_context_limit(self, current_tokens: int) -> int:
-        """Return the call's limit, which a reload to `current_tokens` does not change."""
-        return self.context_tokens or current_tokens
-
-    def is_deterministic(self) -> bool:
-        """Return whether the client has asked for an output that another request can repeat."""
-        try:
-            options = msgspec.json.decode(self.options, type=_SamplingOptions)
-        except (msgspec.DecodeError, RecursionError):
-            return False
-        return options.temperature == 0 or options.top_k == 1 or options.seed is not None
 
 
 class EngineSpec(msgspec.Struct, array_like=True, gc=False):
@@ -544,48 +487,3 @@ HostReport = (
     | Snapshot
     | Polled
 )
-
-
-class Hello(Message):
-    """Ask the shard's owner for a generation above `generation`."""
-
-    shard: int
-    host: str
-    incarnation: int
-    """Random per start of the host process."""
-    generation: int
-
-
-class PoolClaim(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """What a shard tells the hosts about one model."""
-
-    slot_count: float = 0.0
-    """Its slots of active programs, over its engines. It sets `EngineShare.fraction`."""
-    fleet_engine_count: int = 0
-    """The model's engines that can serve, as far as the shard knows."""
-    batch_slot_count: float = 0.0
-    """The part of `slot_count` that batch programs hold."""
-
-
-class CommandFrame(Message):
-    """Frame 0 of a generation attaches the host. An empty frame is a heartbeat."""
-
-    shard: int
-    incarnation: int
-    generation: int
-    number: int
-    echoed_sent_at: float | None
-    """`sent_at` of the last frame that the owner received. The host's lease counts from it."""
-    commands: list[HostCommand]
-    pools: dict[str, PoolClaim] | None = None
-    """By model. Only heartbeats have it."""
-
-
-class ReportFrame(Message):
-    shard: int
-    host: str
-    generation: int
-    number: int
-    sent_at: float
-    """On the host's own clock."""
-    reports: list[HostReport]

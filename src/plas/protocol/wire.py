@@ -7,7 +7,7 @@ import msgspec
 from plas.protocol.balancing import BalancerReply, LoadReport
 from plas.protocol.base import Message
 from plas.protocol.calls import AnyReply, ProgramRequest
-from plas.protocol.engines import CommandFrame, Hello, ReportFrame
+from plas.protocol.frames import CommandFrame, Hello, ReportFrame
 from plas.protocol.moves import ResizeRequest
 from plas.protocol.slots import SlotMap
 from plas.protocol.statistics import GetStats

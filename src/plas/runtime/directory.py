@@ -13,7 +13,7 @@ import msgspec
 
 from plas.protocol import rpc
 from plas.protocol.calls import AnyReply
-from plas.protocol.engines import CommandFrame
+from plas.protocol.frames import CommandFrame
 from plas.protocol.moves import Redirect
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMap, SlotMapCache, find_missed_cell

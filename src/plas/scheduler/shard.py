@@ -15,7 +15,7 @@ from plas.protocol.calls import (
     Submit,
     SupplyPrompt,
 )
-from plas.protocol.engines import Hello, ReportFrame
+from plas.protocol.frames import Hello, ReportFrame
 from plas.protocol.models import ModelTable
 from plas.protocol.moves import (
     Redirect,

@@ -28,7 +28,8 @@ from plas.protocol.calls import (
     Unsubscribe,
     Wait,
 )
-from plas.protocol.engines import SIMULATED_MODEL, Sampling
+from plas.protocol.engines import SIMULATED_MODEL
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
 from plas.runtime.config import ConfigError, GatewaySettings
 

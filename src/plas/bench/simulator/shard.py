@@ -17,7 +17,7 @@ from plas.bench.simulator.timeline import SAMPLE_INTERVAL_S, Sample
 from plas.deploy.policies import create_policy
 from plas.engine.host.group import EngineGroup
 from plas.protocol.calls import AdmissionPending, CallState, Error
-from plas.protocol.engines import CommandFrame, Hello, ReportFrame
+from plas.protocol.frames import CommandFrame, Hello, ReportFrame
 from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.moves import Redirect
 from plas.protocol.routing import build_program_key

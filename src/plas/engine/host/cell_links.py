@@ -6,7 +6,7 @@ from functools import partial
 
 from plas.protocol import rpc
 from plas.protocol.calls import AnyReply
-from plas.protocol.engines import CommandFrame
+from plas.protocol.frames import CommandFrame
 from plas.protocol.slots import ShardAddress, SlotMapCache
 from plas.protocol.wire import ServerAssignment
 from plas.runtime.config import ClusterConfig

@@ -11,7 +11,6 @@ from plas.protocol.engines import (
     Abort,
     Acknowledge,
     AttachmentCommand,
-    CommandFrame,
     CountPrompt,
     Dispatch,
     Drained,
@@ -21,19 +20,17 @@ from plas.protocol.engines import (
     EngineJoined,
     EngineShare,
     Finished,
-    Hello,
     HostCommand,
     HostReport,
     Outcome,
     Poll,
     Polled,
-    PoolClaim,
     Previews,
     Progress,
-    ReportFrame,
     Snapshot,
     Stream,
 )
+from plas.protocol.frames import CommandFrame, Hello, PoolClaim, ReportFrame
 from plas.protocol.settings import DISCONNECTED_HOST_LEASE_S, HEARTBEAT_INTERVAL_S, HOST_LEASE_S
 
 # In wall seconds: how stale the owner's count of a call's output tokens can be.

@@ -17,13 +17,8 @@ from plas.engine.host.poll_timer import Poll, PollTimer, select_slice
 from plas.engine.host.prompt_cache import PromptCache
 from plas.engine.interface import Engine, ShareableEngine, SuspectableEngine
 from plas.protocol.calls import AnyReply, GetPrompt, Prompt
-from plas.protocol.engines import (
-    CommandFrame,
-    Dispatch,
-    Hello,
-    PromptCounted,
-    ReportFrame,
-)
+from plas.protocol.engines import Dispatch, PromptCounted
+from plas.protocol.frames import CommandFrame, Hello, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import ShardAddress
 from plas.protocol.wire import HostSummary, ServerAssignment, ServerClaim

@@ -9,7 +9,8 @@ import msgspec
 from plas.engine.simulated.prefix_cache import Node, Owner
 from plas.protocol.chat import build_output_segment
 from plas.protocol.cost_model import PS_PER_US
-from plas.protocol.engines import Dispatch, Finished, Progress, Sampling, Work
+from plas.protocol.engines import Dispatch, Finished, Progress, Work
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import BYTES_PER_TOKEN
 
 RANDOM_OUTPUT_TOKENS = (16, 256)

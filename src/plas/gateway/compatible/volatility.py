@@ -8,7 +8,7 @@ from xxhash import xxh3_64_intdigest
 from plas.gateway.compatible.rendering import build_divergence_error
 from plas.protocol.call_keys import get_root
 from plas.protocol.chat import decompress_content
-from plas.protocol.engines import Sampling
+from plas.protocol.sampling import Sampling
 
 MIN_THRESHOLD = 0.5
 """A share of `buffered_bytes`. Each program's threshold lies between this and 1."""

@@ -12,7 +12,8 @@ from plas.protocol.balancing import (
     PoolReport,
     ShardReport,
 )
-from plas.protocol.engines import AttachEngine, DetachEngine, PoolClaim
+from plas.protocol.engines import AttachEngine, DetachEngine
+from plas.protocol.frames import PoolClaim
 from plas.protocol.settings import Limits
 from plas.scheduler.pools.pool import ModelPool
 from plas.scheduler.pools.registry import ModelPools

@@ -12,7 +12,8 @@ from plas.policy.interface import PolicyFactory
 from plas.protocol import rpc
 from plas.protocol.balancing import LoadReport
 from plas.protocol.calls import Error, Request, Submit, SupplyPrompt, Unsubscribe
-from plas.protocol.engines import Hello, PreviewBatches, ReportFrame
+from plas.protocol.engines import PreviewBatches
+from plas.protocol.frames import Hello, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMap
 from plas.protocol.statistics import GetStats, ShardStats

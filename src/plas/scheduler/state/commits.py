@@ -6,7 +6,8 @@ from collections.abc import Callable, Sequence
 import msgspec
 
 from plas.protocol.calls import AnyReply, Call, Error, TextDelta, TextDeltas
-from plas.protocol.engines import CommandFrame, HostCommand
+from plas.protocol.engines import HostCommand
+from plas.protocol.frames import CommandFrame
 from plas.protocol.routing import split_program_key
 from plas.protocol.usage import UsageRecord
 from plas.scheduler.state.entities import Program, Waiter

@@ -4,14 +4,8 @@ from collections.abc import Container
 
 import msgspec
 
-from plas.protocol.engines import (
-    CommandFrame,
-    Dispatch,
-    Hello,
-    HostCommand,
-    PoolClaim,
-    ReportFrame,
-)
+from plas.protocol.engines import Dispatch, HostCommand
+from plas.protocol.frames import CommandFrame, Hello, PoolClaim, ReportFrame
 from plas.protocol.settings import (
     DISCONNECTED_HOST_TIMEOUT_S,
     HEARTBEAT_INTERVAL_S,

@@ -10,7 +10,7 @@ from typing import Generic, TypeVar
 import msgspec
 
 from plas.protocol.calls import CallStatus, PromptKey
-from plas.protocol.engines import Sampling
+from plas.protocol.sampling import Sampling
 from plas.protocol.usage import UsageRecord
 
 PromptLocation = tuple[int, int, int]
