@@ -81,8 +81,8 @@ INCOMPLETE_RESTORE = (
 INFERENCE_PATCHES = [
     (
         "scheduler/core/lifecycle.py",
-        "|= not (report.tool_calls or",
-        "|= not (not report.tool_calls or",
+        "report.tool_calls or _continues",
+        "not report.tool_calls or _continues",
     ),
     ("gateway/compatible/programs.py", "return Session(root,", 'return Session("constant",'),
 ]
