@@ -123,6 +123,17 @@ def test_text_is_stored_exactly_while_a_remaining_call_builds_on_it(build_harnes
         assert [(part.content, part.output.text) for part in parts] == expected
 
 
+@pytest.mark.parametrize("has_follow_up", [False, True])
+def test_retry_does_not_join_a_call_that_is_abandoned_after_its_deletion(harness, has_follow_up):
+    harness.submit("c0", retry_key=b"body")
+    harness.complete_all()
+    if has_follow_up:
+        harness.submit("c1", parent="c0")
+    delete_call(harness, "c0")
+    harness.send(calls.AbandonCall, call_id="c0", claimant="c0", retry_key=b"body")
+    assert harness.submit("retry", retry_key=b"body", is_retry=True)[0].call.call_id == "retry"
+
+
 def test_blocked_call_is_erased_once_it_is_final(harness):
     harness.submit("c0")
     harness.submit("c1", content=b"private text", depends_on=("c0",))

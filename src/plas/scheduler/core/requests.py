@@ -177,6 +177,7 @@ class RequestHandler:
         """The takeover has already abandoned an open call."""
         call = submission.find_call(program, request.call_id)
         if isinstance(call, CallSummary) and call.status != "cancelled":
+            submission.check_not_deleted(program, request.call_id)
             _check_claimant(program, request.call_id, request.claimant)
             if not program.is_live:
                 submission.reserve_snapshot(self._commits, program)
