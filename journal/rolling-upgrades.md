@@ -59,8 +59,26 @@ msgspec's `omit_defaults` does not shorten an array, so an old node cannot be ma
 
 ## Data of the releases
 
-`experiments/released_data.py` lets a release write 72 results and 6 open calls, back them up and be killed. For each of 0.1.0 to 0.4.0, on SQLite and
-on three members, this code returned all 72 results and completed the open calls, from both the data directory and the backup. That includes the PostgreSQL backup of 0.1.0.
+`experiments/released_data.py` lets a release write programs of four tenants in two cells per model: active, finished, deleted and
+cancelled ones, large prompts, tool calls and stored responses. Where the release can, it also resizes, retires one of three models, gives one
+call ID to several models and deletes a tenant. It takes backups, and is killed with open calls. This code then opens the data with
+`plas up`, after killed starts, with separately started roles, and from each kind of backup. It repeats every request, compares usage,
+continues the programs, and reads in the engines' ledgers that only the open calls ran.
+
+| Writer | Cells | Answers compared at each step | Open calls | Stores |
+|---|---|---|---|---|
+| 0.1.0, 0.2.0 | 2 | 1,216 each | 12 | SQLite; three members |
+| 0.3.0 | 6 | 2,816 | 24 | SQLite; three members, without backups and other starts |
+| 0.4.0 | 6 | 2,848 | 24 | Three members; SQLite, with 2,040 answers and no killed starts; one PostgreSQL server, without backups and other starts |
+| All four in turn | 6 | 6,496 | 24 | SQLite |
+
+The only differences were the documented ones: sequence numbers of programs with several models, and creation times and item IDs from before 0.4.0.
+A response of 0.1.0 has its first `id` again, which 0.4.0 had changed. The killed starts found
+[a blocked election](bugs/interrupted-timeline-switch-blocks-election.md). After its fix, one cell survived 80 kills of all members at steps of their start and promotion.
+
+**Clients of 0.4.0.** Of that release's 238 tests of the APIs and the SDK on a running cluster, 7 fail against this code's servers. Five expect
+a 400 or an older translation that is now wrong, and two send Codex's `web_search`. Of its options, settings, SDK signatures, metrics and
+reply fields, only `--ignore-unlisted-cells`, `models[].cells` and `?model=` on a program's reads are gone. The changelog names each.
 
 **With faults.** `tests/upgrades/test_faults.py` kills or pauses a further node during each restart, and while only one of two stores is migrated.
 `test_forwarding_recovery.py` restores a PostgreSQL dump from before the finalization, and crashes its recovery. Neither found a defect.
