@@ -37,7 +37,7 @@ That is 25 of 32 virtual cores. The [calculated floor](throughput.md) for gatewa
 | Disk, its slowest 1% | 1,111 | 1,347 | 93 | 1,599 | 83 |
 
 On tmpfs, a commit took 16 ms, of which a backend worked or waited for about 6; the rest is mostly the scheduler's next cycle. The slowest calls wait in a scheduler's backlog. With 4% of slack, a stall of 0.4 to
-0.8 s takes many seconds to clear. Two of the three runs had such a stall, and 0.4.0 had none above 0.14 s. **Its cause is unknown.**
+0.8 s takes many seconds to clear. Two of the three runs had such a stall, and 0.4.0 had none above 0.14 s. Its cause was unknown; [scheduler-backlog](scheduler-backlog.md) found backlogs, and no stall.
 In a separate run, no collection, tick or batch took a scheduler 25 ms of CPU, and an idle fleet lent no engine at its start.
 
 Later runs without probes, alternating, on tmpfs:
@@ -107,7 +107,7 @@ Prompts and outputs alone are 21 KB. Writing prompts once per member needs a [se
 
 ## What stands in the way
 
-- **The disk,** as above.
+- **The disk,** as above. [disk-limit](disk-limit.md) continues from here.
 - **Cache misses.** A scheduler's profile is flat: no function has over 5% of the samples. A third of the interpreter's samples are on the first access to a
   field's value, and `_build_record` takes 0.9 µs in a loop but 4 µs in the scheduler. A call costs 270 µs in full batches beside idle cores, and about 380 on the full machine.
 - **The fixed cost of a commit** in a lightly loaded fleet: 0.9 ms in a backend, and about 1.7 ms for its replication. The members' failure detection takes about 0.4 cores per cell at any load.

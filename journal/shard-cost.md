@@ -43,3 +43,21 @@ that is not logged would make that record stale.
 
 Garbage collection is no cause of pauses. The state of calls is untracked, so 9,600 calls caused no collection. With 5,000 programs,
 a forced young one took 2 ms and a full one 7 ms.
+
+## The embedded record, and fewer snapshots
+
+Instructions per call in the same replay, each change on top of the previous one. The first row is from [call-rate-limit](call-rate-limit.md#changes).
+
+| Version | Instructions | Against 0.4.0 |
+|---|---|---|
+| Direct stores to struct fields, and half the snapshots | 536,000 | +18% |
+| [Compactions that wait for their share](disk-limit.md#what-was-tried), with a few unrelated commits | 528,000 | +16% |
+| `Program` embeds its `ProgramRecord`, and a log entry is a shallow copy of it | 512,000 | **+13%** |
+
+The embedded record leaves the replay's output identical. It does not keep the lists of calls, attempts and members: that would save the copy too, but
+each entry would then free objects that have left the CPU's caches.
+
+What remains is as flat as before. Of 7,600 bytecodes per call, no function had over 4%. About 5% are the policy's periodic visits to its 200 tenants, which the benchmark's time scale
+makes 40 times as frequent as in a real fleet. The 24 calls of `min` and `max` cost an estimated 2.5%, and keyword arguments of structs 1%; neither is worth its replacement.
+
+The fixed cost of a SQLite commit is flat too. A commit of four results takes the writing thread 0.5 ms with cold caches, and no statement has over 6% of that.

@@ -30,11 +30,11 @@ WAL_QUERY = """
 SELECT coalesce(regexp_replace(replace(class.relname, coalesce(parent.oid, 1)::text,
     coalesce(parent.relname, '')), '_\\d+|pg_', '', 'g'), 'other'),
     sum(record_length - block_fpi_length), sum(block_fpi_length)
-FROM pg_get_wal_block_info($1, $2, false) AS block
+FROM pg_get_wal_block_info(%s::pg_lsn, %s::pg_lsn, false) AS block
 LEFT JOIN pg_class AS class USING (relfilenode)
 LEFT JOIN pg_class AS parent ON parent.oid::text = substring(class.relname, 'toast_(\\d+)')
 WHERE block_id = 0 GROUP BY 1 ORDER BY 2 DESC
-""".replace("$1", "%s::pg_lsn").replace("$2", "%s::pg_lsn")
+"""
 BYTES_QUERY = """
 SELECT 'WAL', pg_current_wal_lsn() - '0/0'
 UNION ALL SELECT 'full pages', wal_fpi * 8192 FROM pg_stat_wal
@@ -46,7 +46,7 @@ WHERE relkind = 'r' AND relnamespace = 'plas_cell_0'::regnamespace
 
 
 def install_probes(directory):
-    """Log when a sampled call leaves and reaches its client and its scheduler."""
+    """Log when a sampled call leaves and reaches its client and its scheduler, and each stall."""
     from plas.bench.live.native import NativeSession
     from plas.protocol import rpc
 
@@ -236,6 +236,7 @@ def print_counters(counters, call_count, duration_s):
         )
         return ", ".join(f"{name} {value:.4g}" for name, value in items if value >= minimum)
 
+    print("per call: user us, kernel us, run queue us, bytes")
     for name in sorted({name for name, _ in counters} - {"machine", "primary"}):
         kinds = ("user", "kernel", "run queue", "bytes")
         print(name, *(round(counters[name, kind] / call_count) for kind in kinds))

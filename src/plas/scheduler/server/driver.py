@@ -59,7 +59,7 @@ MAX_BACKLOG_BYTES = 128 << 20
 EXPIRY_INTERVAL_TICKS = 8
 BUSY_UTILIZATION = 0.75
 """Above this share of a core, the scheduler handles its inbox twice per commit. The replies of the
-previous commit then leave in between. See journal/call-rate-limit.md."""
+previous commit then leave in between. See journal/scheduler-backlog.md."""
 MIN_PREVIEWS_PER_GATEWAY = 8
 """A frame costs as much as this many previews. Fewer wait for others until the next commit."""
 FOLLOW_UP_TYPES = (Unsubscribe, SupplyPrompt)
