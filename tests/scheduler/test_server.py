@@ -9,7 +9,7 @@ import pytest
 from plas.deploy.policies import create_policy
 from plas.protocol import calls
 from plas.protocol.base import Reply
-from plas.protocol.engines import PreviewBatches
+from plas.protocol.engines import OutputDelta, PreviewBatches, Progress
 from plas.protocol.frames import ReportFrame
 from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
@@ -267,7 +267,7 @@ def test_busy_scheduler_replies_between_two_halves_of_a_commit(monkeypatch, stor
     asyncio.run(receive_backlog())
 
 
-def test_many_previews_pass_only_the_messages_of_other_connections(store):
+def test_many_previews_or_a_first_one_pass_only_the_messages_of_other_connections(store):
     async def receive_previews():
         server, gateway, task = start_server(store)
         server.accept_connection(host := RecordingConnection())
@@ -280,6 +280,11 @@ def test_many_previews_pass_only_the_messages_of_other_connections(store):
         assert not numbers
         server.receive_messages(host, [ReportFrame(0, "host", 1, 2, 0.0, [few_previews] * 2)])
         assert numbers == [0, 1, 2] and len(server._inbox.requests) == 1
+        for number, offset in ((3, 1), (4, 0)):
+            assert len(numbers) == 3
+            progress = Progress(0, 1, 0, 0, 0, 0, "", deltas=[OutputDelta(0, offset, "a")])
+            server.receive_messages(host, [ReportFrame(0, "host", 1, number, 0.0, [progress])])
+        assert len(numbers) == 5
         task.cancel()
 
     asyncio.run(receive_previews())

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import secrets
 import time
 from collections.abc import Iterator
@@ -12,7 +13,7 @@ from plas.policy.interface import PolicyFactory
 from plas.protocol import rpc
 from plas.protocol.balancing import LoadReport
 from plas.protocol.calls import Error, Request, Submit, SupplyPrompt, Unsubscribe
-from plas.protocol.engines import PreviewBatches
+from plas.protocol.engines import PreviewBatches, Progress
 from plas.protocol.frames import Hello, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMap
@@ -68,9 +69,15 @@ FOLLOW_UP_TYPES = (Unsubscribe, SupplyPrompt)
 logger = logging.getLogger(__name__)
 
 
-def _count_previews(message: ToScheduler) -> int:
-    reports = message.reports if type(message) is ReportFrame else ()
-    return sum([report.preview_count for report in reports if type(report) is PreviewBatches])
+def _count_previews(message: ToScheduler) -> float:
+    """The start of a real server's output counts as infinitely many, so it never waits."""
+    preview_count = 0
+    for report in message.reports if type(message) is ReportFrame else ():
+        if type(report) is PreviewBatches:
+            preview_count += report.preview_count
+        elif type(report) is Progress and report.deltas and not report.deltas[0].offset:
+            return math.inf
+    return preview_count
 
 
 class SchedulerServer:
@@ -226,7 +233,7 @@ class SchedulerServer:
         """Queue `messages` until the next commit, because a large batch keeps CPU caches warm."""
         self._message_count += len(messages)
         self._has_events.set()
-        inbox, preview_count = self._inbox, 0
+        inbox, preview_count = self._inbox, 0.0
         for message in messages:
             if not isinstance(message, Request):
                 inbox.add_message(connection, message)
