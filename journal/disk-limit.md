@@ -46,7 +46,7 @@ The probable cause is that PostgreSQL extends a file with zeros, which a checkpo
 
 The shared frame is the largest saving, and it mostly measures the benchmark, whose prompts all draw on one vocabulary of 6,000 words. To read or archive one prompt,
 the scheduler would fetch and decompress its whole commit. With everything in this table a call would take about 28 KB.
-The benchmark's text is also hard to compress: with Python source as the prompts, the sum above would be about 28 KB as it is.
+The benchmark's text is also hard to compress: with Python source as the prompts, the sum above would be about 27 KB as it is.
 
 ## The disk
 
@@ -54,12 +54,12 @@ The earlier finding that this disk slows down after 7 GB was incomplete. **It is
 `dd oflag=direct` overwrote one file of 1 GB 20 times at 1.3 to 2.1 GB/s. New files took 7 GB at 1.6 to 2.5 GB/s, and the next 3 GB at about 500 MB/s.
 A small WAL is recycled within seconds, so it should leave only the tables' 300 MB/s of new blocks. These are single runs:
 
-| `max_wal_size` | Other settings | Measured, s | Carried the load until about, s | Calls/s | p99, s | KB per call |
+| `max_wal_size` | Other settings | Measured, s | Kept up for, s, from the start of the warm-up | Calls/s | p99, s | KB per call |
 |---|---|---|---|---|---|---|
-| 4 GB | | 25; 55 | 17; 23 | 15,301; 18,273 | 3.1; 2.8 | 31.9; 33.9 |
-| 1 GB | | 35 | 32 | 16,574 | 3.8 | 40.0 |
+| 4 GB | | 25; 55 | 2; 10 | 15,301; 18,273 | 3.1; 2.8 | 31.9; 33.9 |
+| 1 GB | | 35 | 26 | 16,574 | 3.8 | 40.0 |
 | 512 MB | `wal_keep_size` of 128 MB | 35 | 46 | 19,418 | 1.2 | 48.1 |
-| 512 MB | That, and `shared_buffers` of 32 MB | 65 | 23 | 17,444 | 5.0 | 36.8 |
+| 512 MB | That, and `shared_buffers` of 32 MB | 65 | 10 | 17,444 | 5.0 | 36.8 |
 
 A small WAL only postpones the overload, and its checkpoints cost up to half as many bytes again, so the default stays.
 

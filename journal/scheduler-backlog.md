@@ -16,7 +16,7 @@ These runs were on idle 32-core virtual machines.
 
 **No commit or process stalled for 0.4 s.** Checkpoints, locks, garbage collection and the collapse into huge pages left no trace. Both slow runs had a backlog instead:
 
-- A virtual machine's host provides each page of memory at its first use. In the first run the store's processes spent 2.9 times as long in the kernel as in the next,
+- A virtual machine's host provides each page of memory at its first use. In the first run the store's processes spent three times as long in the kernel as in the next,
   and the backlog from its start took 30 s to clear.
 - In the long run, the slowest 1% of the calls spent 536 ms between their arrival at a scheduler and their dispatch, and 87 ms on their result, which passes queued requests.
   The p99 stayed between 200 and 750 ms for 80 s, and then mostly between 110 and 190. Steal time is the probable cause, but it was not recorded by interval.

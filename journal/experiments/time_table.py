@@ -204,7 +204,7 @@ def print_phases(directory, started_at, ended_at, waits):
                 if started_at - 8 <= at < ended_at:
                     stalls.append((duration_s, at - duration_s - started_at, index))
             elif key != "commit":
-                calls[key].setdefault(index, (at, duration_s))
+                calls[key].setdefault(index, (at, duration_s, path))
             elif started_at <= at < ended_at:
                 commits_ms.append(duration_s * 1000)
                 if duration_s > STALL_S:
@@ -216,12 +216,15 @@ def print_phases(directory, started_at, ended_at, waits):
         names = Counter(n for t, ns in waits if at - duration_s < t < at for n in ns).most_common(3)
         print(f"slow commit {at - duration_s - started_at:.1f} +{duration_s:.2f}", end=" ")
         print(f"in {len({item[2] for item in items})} schedulers", *(f"{n} {c}" for n, c in names))
-    rows = []
+    rows, admissions_ms = [], defaultdict(list)
     for events in calls.values():
         if len(events) == 6 and started_at <= events[5][0] < ended_at:
             rows.append(np.diff([events[index][0] for index in range(6)]))
             rows[-1][2] -= events[5][1]
+            admissions_ms[events[1][2]].append(rows[-1][1] * 1000)
     phases_ms = np.array(sorted(rows, key=sum)) * 1000
+    items = (f"{len(ms)} {np.percentile(ms, 99):.0f}" for ms in admissions_ms.values())
+    print("sampled calls and admission p99 by scheduler:", ", ".join(items))
     print("ms", *PHASES)
     for name, start, end in (("typical", 0.45, 0.55), ("slowest 1%", 0.99, 1)):
         print(name, phases_ms[int(len(rows) * start) : int(len(rows) * end)].mean(0).round(1))
@@ -275,6 +278,7 @@ def main():
                 time.sleep(0.05)
             ended_at, last = time.time(), read_counters(bench, connection)
             wal_shares = read_wal_shares(connection)
+            logs = "".join(path.read_text() for path in directory.rglob("scheduler*.log"))
         assert bench.wait() == 0, "the benchmark has failed"
         report = json.loads((directory / "report.json").read_text())
         print_counters(
@@ -288,6 +292,7 @@ def main():
         counts = Counter(name for _, names in waits for name in names).most_common(6)
         print("backends:", ", ".join(f"{name} {count / len(waits):.1f}" for name, count in counts))
         print_phases(directory, started_at, ended_at, waits)
+        print(logs.count("acquired shard"), "acquisitions;", logs.count("WARNING"), "warnings")
     finally:
         with suppress(psutil.NoSuchProcess):
             bench.terminate()
