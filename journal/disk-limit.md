@@ -56,10 +56,10 @@ A small WAL is recycled within seconds, so it should leave only the tables' 300 
 
 | `max_wal_size` | Other settings | Measured, s | Kept up for, s, from the start of the warm-up | Calls/s | p99, s | KB per call |
 |---|---|---|---|---|---|---|
-| 4 GB | | 25; 55 | 2; 10 | 15,301; 18,273 | 3.1; 2.8 | 31.9; 33.9 |
-| 1 GB | | 35 | 26 | 16,574 | 3.8 | 40.0 |
+| 4 GB | | 25; 55 | 17; 23 | 15,301; 18,273 | 3.1; 2.8 | 31.9; 33.9 |
+| 1 GB | | 35 | 32 | 16,574 | 3.8 | 40.0 |
 | 512 MB | `wal_keep_size` of 128 MB | 35 | 46 | 19,418 | 1.2 | 48.1 |
-| 512 MB | That, and `shared_buffers` of 32 MB | 65 | 10 | 17,444 | 5.0 | 36.8 |
+| 512 MB | That, and `shared_buffers` of 32 MB | 65 | 23 | 17,444 | 5.0 | 36.8 |
 
 A small WAL only postpones the overload, and its checkpoints cost up to half as many bytes again, so the default stays.
 

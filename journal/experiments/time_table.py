@@ -161,11 +161,10 @@ def read_counters(root, connection):
     return counters
 
 
-def read_wal_shares(connection, size_bytes=100 << 20):
+def read_wal_shares(connection, size_bytes):
     """Return each table's and index's share of the latest WAL."""
     connection.execute("CREATE EXTENSION pg_walinspect")
     [(end,)] = connection.execute("SELECT pg_current_wal_flush_lsn() - '0/0'")
-    size_bytes = min(size_bytes, end // 2)
     bounds = [f"{int(lsn) >> 32:X}/{int(lsn) % 2**32:X}" for lsn in (end - size_bytes, end)]
     shares = Counter()
     for name, record_bytes, page_bytes in connection.execute(WAL_QUERY, bounds):
@@ -277,7 +276,9 @@ def main():
                 waits.append((time.time(), [name for (name,) in connection.execute(WAITS_QUERY)]))
                 time.sleep(0.05)
             ended_at, last = time.time(), read_counters(bench, connection)
-            wal_shares = read_wal_shares(connection)
+            wal_shares = read_wal_shares(
+                connection, min(100 << 20, int((last - first)["primary", "WAL"]))
+            )
             logs = "".join(path.read_text() for path in directory.rglob("scheduler*.log"))
         assert bench.wait() == 0, "the benchmark has failed"
         report = json.loads((directory / "report.json").read_text())
