@@ -5,7 +5,7 @@ import math
 import time
 from collections.abc import Callable
 
-POLL_INTERVAL_S = 0.11
+POLL_INTERVAL_S = 0.115
 """Wall seconds. Each read costs every node on its path, and gaps should stay within 130 ms."""
 SLICE_COUNT = 10
 """One slice blocks the event loop, and then each gateway, for only a few milliseconds."""
