@@ -34,7 +34,7 @@ It imports nothing from `plas`. As root, with `initdb`, `etcd`, `ip` and `nft` o
 unshare --net python -m journal.experiments.promise_check DIR --seed 1 --old-plas RELEASE_0.4.0/bin/plas --plant
 ```
 
-A run takes about 9 minutes and 4 cores. The seed fixes the choices, but not the timing.
+A run takes about 8 minutes and 3 cores. The seed fixes the choices, but not the timing.
 
 **The fleet** has two cells, each with three PostgreSQL members and two schedulers, and three gateways and eight or ten engine hosts.
 Every node has its own network namespace, and a new monotonic clock at each start. Two models run on mock servers, one on standalone
@@ -68,8 +68,17 @@ While a cell is stopped for its restore, the clients read their recent programs.
 
 `--plant` changes a copy of the record once per rule, and fails unless that rule reports it. All 49 defects are detected.
 
-Eleven runs during the development of the rules had 373,610 requests and 807 node faults; one of them stopped at the first finding below.
+Ten runs during the development of the rules had 373,610 requests and about 790 node faults, and an eleventh stopped at the first finding below.
 Each other report was traced to a finding or to a wrong rule, which was then corrected. **No run lost an acknowledged result or gave a wrong answer.**
+The five runs with the final rules, on a busy 32-core VM, had no violation:
+
+| Commit | Seed | Operator's steps | Requests | Calls | Node faults |
+|---|---|---|---|---|---|
+| 36ecced6 | 12 | The default, from one model | 47,552 | 14,933 | 101 |
+| 36ecced6 | 14 | Three resizes, one of which retires a cell, with `--retention-s 60` | 42,818 | 15,252 | 98 |
+| 92dd93a8 | 15 | The default, with `plas migrate` | 39,309 | 11,970 | 89 |
+| 92dd93a8 | 16 | Both cells restored, and a resize | 32,407 | 8,959 | 55 |
+| c8779810 | 18 | The default, from one model, with `--step-s 25` | 36,695 | 10,710 | 91 |
 
 | Finding | State |
 |---|---|

@@ -165,7 +165,9 @@ DEFECTS = {
     "No log has a prompt or an output": lambda p: p.record["leaks"].append("sch00.log"),
     "P1 no program expires early": lambda p: p.expire_program(),
     "P1 410 after a deletion": lambda p: p.append_copy(
-        p.find_request(lambda e: e["method"] == "DELETE" and e["status"] == 200),
+        p.find_request(
+            lambda e: e["method"] == "DELETE" and e["status"] == 200 and "program" not in e
+        ),
         method="GET",
         status=404,
     ),
