@@ -14,6 +14,8 @@ the cause, and was not seen in a run.
 
 **Fix.** Before each start, the supervisor copies the pages before the switch from the parent's segment, if their headers have the
 right LSN. Applied to the stuck member while it ran, this let the cell elect a primary, and it changed no byte on the other two.
+The first version copied every page that differed, so a damaged sector of the parent overwrote an intact new segment. The copy now
+happens only if `pg_waldump` cannot read the new segment up to the switch.
 
 **Rejected.** Deleting the new segment would lose its later WAL if the gap comes from damage. Counting the member as empty spends
 the one lost disk that an election allows.

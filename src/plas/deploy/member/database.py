@@ -172,7 +172,7 @@ class Database:
         if server := self._find_server():  # Its reaper was killed.
             end_processes([server, *server.children()])
         self._pid_path.unlink(missing_ok=True)
-        repair_timeline_switch(self._directory / "pg_wal")
+        repair_timeline_switch(self._directory / "pg_wal", self._context.postgres_bin_directory)
 
     async def shut_down(self) -> None:
         if server := self._find_server():
