@@ -75,3 +75,5 @@ queue, while two thirds of the steps run with the cache under 80% full. So the e
 | Links of 25 GB/s | Under 0.35 | A load of 100,000 tokens takes 1 s, against turns of 0.2 s. With `alone_s` floored at 2 s, the p99 is 1.7 to 2.2 |
 | Long histories | About 0.37 of 0.58 | Protecting 99% of the short programs by attained service covers 62% of the work. The peak is 1.875 times the mean, so that work fills the engines at 0.50, and their slack is small |
 | Mooncake | About 0.25 of 0.47 | 94% of the work is in such programs, and two thirds of it is prefill, which stalls the decodes of a stock server |
+
+Separate prefill servers, which would remove Mooncake's obstacle, were not built. With two of them, a prototype's step-level simulator had carried that trace at 0.36.

@@ -31,3 +31,4 @@ Every gateway of a cell polls each shard every 3 s, and a reply visited all live
 hundreds of SDK clients connected. Four counters replace the visits, and `validate_state` checks them in every simulation. With 5,000 programs and 111 engines, `journal/experiments/statistics_cost.py` gives
 0.53 to 0.74 ms per reply, against 0.84 to 1.20 (three alternating runs on a busy machine). That loop keeps the programs in the processor's cache, which a scheduler does not.
 A cached reply was rejected, because a caller would not see its own requests.
+An earlier change, fda946b7, sums the engines' tier profiles by column. Adding them one at a time had been a third of a reply's cost; the gain was not timed.
