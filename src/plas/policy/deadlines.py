@@ -15,6 +15,7 @@ from plas.policy.engines import CANDIDATE_COUNT, EngineLoad, EnginePool
 from plas.policy.parameters import STORE_DEFAULTS, PlasParameters
 from plas.policy.placement import (
     BORROWED_LOAD,
+    FALLBACK_STEP_S,
     HORIZON_STEPS,
     BoundCosts,
     Placement,
@@ -97,7 +98,7 @@ class DeadlinePlacement(Placement):
         loads = self._pool.loads
         self._store.update_engines(loads, now)
         self.can_move_contexts = self._store.tiers.is_shared
-        self._step_s = min((load.overhead_s for load in loads), default=0.0) or 1e-3
+        self._step_s = min((load.overhead_s for load in loads), default=0.0) or FALLBACK_STEP_S
         own = [x for x in loads if not (x.handle.share.is_borrowed or x.handle.has_slow_link)]
         own.sort(key=lambda load: not load.is_reserved)
         is_needed = self.can_move_contexts and now < self._reserve_needed_at + RESERVE_TIMEOUT_S

@@ -26,6 +26,8 @@ DEADLINE_SLACK_S = 7.0
 DEADLINE_LOAD = 0.2
 """For a recompute, each call without slack counts as this share of a step's overhead, or of the
 cache. Recomputes thus gather on the engines that can run long steps."""
+FALLBACK_STEP_S = 1e-3
+"""Replaces a step overhead of 0, which an engine has until its first estimate."""
 HORIZON_STEPS = 50
 """A placement by deadline compares the delays within this many steps. A call with this much
 tolerance for delay has half the weight of one without any."""
@@ -54,7 +56,8 @@ def has_slot(call: OpenCall, load: EngineLoad, priority_class: PriorityClass) ->
 def expect_return(call: OpenCall, load: EngineLoad, step_s: float, now: float) -> None:
     """Keep long prefills off `load` for a while if the program of the ended `call` is short."""
     alone_s = max(measure_alone_s(call.program, now), 0.0)
-    load.slack.expect_return(1 / (1 + alone_s / (HORIZON_STEPS * step_s)), now)
+    horizon_s = HORIZON_STEPS * (step_s or FALLBACK_STEP_S)
+    load.slack.expect_return(1 / (1 + alone_s / horizon_s), now)
 
 
 def _rank_for_promotion(load: EngineLoad) -> tuple[bool, bool, float]:
