@@ -65,6 +65,6 @@ A small WAL only postpones the overload, and its checkpoints cost up to half as 
 
 ## What stands in the way
 
-The load needs 680 MB/s, and this disk sustains 420 to 580. While it is behind, 30 to 40 backends wait for the WAL's write or for a standby, and fewer than 2 compute.
+The load needs 680 MB/s, and this disk sustains 420 to 600. While it is behind, 30 to 40 backends wait for the WAL's write or for a standby, and fewer than 2 compute.
 Bare prompts and outputs would need 415 MB/s. Either the members get a disk each, as they must in production, or prompts are written once per member,
 which needs the [second replication protocol](store-writes.md#the-remaining-double-write).

@@ -37,3 +37,24 @@ and a request that arrived in between waited for the next commit. Above a utiliz
 | 4 | 61 | 116 | 7 | 464 | 378 |
 
 A scheduler below that utilization sleeps for part of each interval, and answers as early without a further wakeup.
+
+## Final runs
+
+The command of [disk-limit](disk-limit.md) as plain `plas bench --store postgres` at 861aacc1, alternately on the disk for 75 s and on tmpfs for 25 s. The machine's memory had been written once.
+
+| Store on | Calls/s | p50, ms | p99, ms | Longest, ms | KB per call | Scheduler, µs per call | Steal time, cores |
+|---|---|---|---|---|---|---|---|
+| Disk | 13,884 | 1,999 | 7,317 | 11,127 | 33.9 | 355 | 3.32 |
+| Disk | 16,856 | 1,830 | 5,285 | 6,900 | 35.0 | 303 | 0.01 |
+| Disk | 17,010 | 1,760 | 5,137 | 9,948 | 35.5 | 306 | 0.01 |
+| tmpfs | 20,019 | 177 | **585** | 766 | | 353 | 2.84 |
+| tmpfs | 20,012 | 60 | 106 | 203 | | 379 | 0.01 |
+| tmpfs | 20,001 | 62 | 134 | 309 | | 380 | 0.05 |
+
+**The targets are missed on the disk.** The 32 to 33 KB of call-rate-limit came from runs of 25 s, which hold one checkpoint at most.
+On tmpfs, all nine runs of this entry with under 0.1 cores of steal time met the 200 ms, and none of the three with more did.
+
+## What stands in the way
+
+On tmpfs, the schedulers' slack. Eight of them carry 2,500 calls/s each, twice what `plas up` plans, and their [profile is flat](shard-cost.md).
+Nothing moves load away from a scheduler that is only slow, because each has a single shard.
