@@ -39,6 +39,8 @@ class Call:
 
 
 class DeletingAgent:
+    _links, _check_link = LINKS, "parent"
+
     def __init__(self, scenario, name):
         self.calls = []
         self._scenario, self._name = scenario, name
@@ -56,7 +58,7 @@ class DeletingAgent:
                 if responses and rng.random() < 0.6:
                     target = rng.choice([origin or responses[-1], *responses])
                     tasks.create_task(self._delete_response(deployment, target))
-                if call := await self._run_call(deployment, origin, rng.choice(LINKS)):
+                if call := await self._run_call(deployment, origin, rng.choice(self._links)):
                     self.calls.append(call)
 
     async def check_calls(self, deployment, started_at, ended_at):
@@ -69,7 +71,7 @@ class DeletingAgent:
                 assert repeat.status == 200, f"P1: call {call.call_id} got {repeat}"
                 assert read_output_text(repeat.body) == read_output_text(call.body), "P1"
                 origin = dataclasses.replace(call, deletion_sent_at=math.inf, deleted_at=math.inf)
-                await self._run_call(deployment, origin, "parent")
+                await self._run_call(deployment, origin, self._check_link)
 
     def list_erased_texts(self):
         remaining = (call for call in self.calls if call.deleted_at == math.inf)
@@ -130,8 +132,21 @@ class DeletingAgent:
             body["previous_response_id"] = origin.body["id"]
         if link == "copy":
             body["instructions"] = f"instructions {self._sent_count}"
-        headers = self._headers | {"x-program-id": self._name, "x-call-id": call_id}
+        headers = self._select_program_headers() | {"x-call-id": call_id}
         return Request("POST", "/v1/responses", headers, body), messages
+
+    def _select_program_headers(self):
+        return self._headers | {"x-program-id": self._name}
+
+
+class ForkingAgent(DeletingAgent):
+    """Its programs are inferred, and a follow-up can be in another session than its parent."""
+
+    _links, _check_link = LINKS[:-2], "follow_up"
+
+    def _select_program_headers(self):
+        session_index = self._rng.randrange(3)
+        return {"x-session-id": f"{self._name}-{session_index}"} if session_index else {}
 
 
 class ErasureMixin:
@@ -142,6 +157,7 @@ class ErasureMixin:
         super().__init__(seed, policy)
         self.config = replace(self.config, retention_s=None)
         self._deleting_agents = [DeletingAgent(self, f"deleting{index}") for index in range(8)]
+        self._deleting_agents += [ForkingAgent(self, f"forking{index}") for index in range(4)]
         self._has_started = False
 
     def check_prompt(self, deployment, messages):

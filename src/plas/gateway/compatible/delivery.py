@@ -294,12 +294,6 @@ class ParentRead(StreamedCompletion):
             start_at = self._exchange.started_at + self._choose_start_timeout_s()
             self._set_timer(start_at - time.monotonic())
 
-    def handle_error(self, error: HttpError) -> None:
-        if error.code == "program_deleted":
-            # Status 410 would say that the new call has run.
-            error = HttpError(404, "program_not_found", error.message)
-        super().handle_error(error)
-
     def _end_silence(self) -> None:
         if not self._exchange.status:
             program_id, call_id = self.child_ids

@@ -279,6 +279,8 @@ class Submission(CompletionSender):
         """The call keeps its hashes, so a resubmission matches it without another read."""
         prompt = yield from self.read_parent_prompt(submit.program_id)
         if isinstance(prompt, Error):
+            if prompt.code == "program_deleted":  # Status 410 would say that the new call has run.
+                prompt.code = "program_not_found"
             raise self.convert_error(prompt)
         # The copy has no `parent`, from which a shard would take the model.
         self.model_name = self.model_name or prompt.model_name
