@@ -74,17 +74,42 @@ The quantile now counts the model's own service, and the floor its share of the 
 | Seed 103, own quantile and no floor (a prototype) | 2.87 | 0.20% |
 | Seeds 501, 502 and 503, as built | 2.69, **34.4**, 2.85 | 0%, 1.96%, 0.46% |
 
+## Contexts in the other model
+
+With a backlog, the large model did 0.53 of useful work, against 0.57 in `swing`. Twice as many of its pauses were over 40 s, though a side call
+adds only 43% more delays. The small model had seemed to have no backlog, but held it inside its engines: 110 to 140 calls each, at a third of the cache.
+An engine runs large background contexts first, so a side call of 3,000 tokens ranked last, while the 30,000 tokens that waited for it were evicted.
+
+Each row is one run on 3 + 1 engines, seed 1, load 0.60. *Useful* is the large model's service without recomputes.
+
+| Change | Useful | Rejected programs | Short p99 | Kept |
+|---|---|---|---|---|
+| None | 0.538 | 202 | 48.8 | |
+| A: a background call ranks by its program's contexts in all models | 0.546 | 93 | 7.91 | Yes |
+| B: such a call is a foreground call with 20 s of slack | 0.554 | 106 | 8.68 | No: more foreground work for no fewer rejections |
+| B, with a context released when another model continues it | 0.554 | 104 | 8.33 | No |
+| B, with watermarks of 0.73 and 0.90 | 0.557 | 60 | 3.33 | No: they would change every other row |
+| B, with a `restore_watermark` of 0.60 | 0.543 | 139 | 27.1 | No |
+| A, and a context stops counting as load during a call in another model | 0.554 | 35 | 3.26 | Yes |
+| The same, with that release | 0.558 | 34 | 2.98 | No: one run, and a conversation that alternates would lose its context |
+| The same, with a `foreground_share` of 0.33 | 0.553 | 71 | 6.09 | No |
+
+The second rule is the opposite of the earlier guess, which kept such contexts active for longer. As built, this run gives 3.45, with 43 rejections.
+On 16 engines, seed 502 went from 34.4 with 1.96% rejected to 3.83 with 0.57%. Fresh seeds 601 to 603 give **3.44** (0.58%), 2.78 and 2.80 (none).
+
 ## What stands in the way
 
-The large model is beyond its capacity at 0.60. In seed 502, as shares of its engines' time:
+`experiments/model_limit.py` bounds the large model's load at 0.63 to 0.64, with full caches, the best fixed retention of idle contexts and no promotions.
+Seed 502 offers it 0.605, which is 95% of that. In that run, as shares of its engines' time:
 
 | | Peak | Trough, with a backlog |
 |---|---|---|
-| Service, with recomputes | 0.65 to 0.68 | 0.59 to 0.64 |
-| Recomputes after a pause of over 10 s | 0.02 to 0.05 | 0.01 to 0.02 |
-| Recomputes of queued and promoted calls | 0.00 to 0.05 | 0.04 to 0.15 |
+| Service, with recomputes | 0.64 to 0.71 | 0.62 to 0.67 |
+| Recomputes of foreground calls | 0.03 to 0.05 | 0.01 to 0.02 |
+| Recomputes of background calls | 0.00 to 0.03 | 0.05 to 0.08 |
+| Recomputes of promoted calls | 0.00 to 0.09 | 0.00 to 0.08 |
 
-Its calls need 0.61, and recomputes add about 0.07. In a trough the cache limits the batch, and so the service. The queue's minimum
-therefore grows in each period, from 209 calls to 588 and 994, until admission rightly rejects. A side call puts two delays between the
-large model's calls, so twice as many of its pauses are long as in `swing`, and each costs a context. The small model never has a backlog, but its engines cannot help.
-A higher `max_queue_load` would only hide this for four periods. A host tier removes those recomputes; that was not measured.
+The bound leaves out the promotions, which the progress bound requires of every queued call. The queue's minimum therefore still grows, from 50 calls
+to 348 in the next period, and admission rejects at the third peak. The slowdown target is then 2.85, so half a percent of rejections takes the p99 beyond 3.
+The target is thus missed on about one seed in three, though no bound excludes it. A higher `max_queue_load` would only hide this for four periods.
+A host tier removes those recomputes; that was not measured.
