@@ -360,3 +360,20 @@ def test_call_that_moves_prefers_an_engine_of_the_same_host():
     fleet.add_engine(1).incarnation += 1
     fleet.add_engine(2)
     assert fleet.get_engine_index(fleet.submit_follow_up(parent)) == 2
+
+
+UNRELIABLE_LOADS = LoadProfile((0.3,) * AGE_BIN_COUNT, LOADS.token_s)
+
+
+@pytest.mark.parametrize("tiers", [LOCAL, TierEstimate(True, True, 16, LOADS, UNRELIABLE_LOADS)])
+def test_retry_does_not_wait_for_its_context_on_the_engine_that_it_avoids(tiers):
+    fleet = StoreFleet(4, tiers)
+    (parent,) = fleet.start_programs("p", 1, pause_s=200)
+    call = fleet.submit_follow_up(parent)
+    engine = fleet.bound_engines.pop(call)
+    aborted = msgspec.structs.replace(COMPLETED, outcome="aborted")
+    fleet.policy.release_call(call, engine, aborted, fleet.now)
+    call.avoided_engines = (engine.spec.name,)
+    fleet.policy.enqueue_call(call, fleet.now)
+    assert fleet.wait_for_binding(call) < 1
+    assert fleet.bound_engines[call] is not engine

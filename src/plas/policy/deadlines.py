@@ -147,7 +147,10 @@ class DeadlinePlacement(Placement):
             loads = self._filter_engines(eligible, call, urgency) if is_sample else []
         if not loads:
             return None
-        most_tokens = self._store.count_cached_tokens(copies, stored, now)
+        usable = copies
+        if eligible is not self._pool.loads:  # A call must not wait for an engine that it avoids.
+            usable = {load: copy for load, copy in copies.items() if load in eligible}
+        most_tokens = self._store.count_cached_tokens(usable, stored, now)
         late_s = max(min(now - call.wait_started_at, -urgency.slack_s), 0.0)
         max_recompute_s = HORIZON_STEPS * self._step_s + RECOMPUTE_WEIGHT * late_s
         hosts = {load.handle.incarnation for load in copies}
