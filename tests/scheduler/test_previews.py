@@ -8,6 +8,7 @@ from plas.protocol.calls import Wait
 from plas.protocol.engines import (
     TEXT_CHANNEL,
     Dispatch,
+    EngineDraining,
     OutputDelta,
     PreviewBatches,
     Progress,
@@ -83,4 +84,14 @@ def test_call_that_ends_early_counts_its_previewed_tokens(harness, ending):
         harness.host.report(build_finished(dispatch, "failed", text=""))
     else:
         harness.send(calls.CancelCall, "c0")
+    assert sum(record.usage.output_tokens for record in harness.get_usage_records()) == 7
+
+
+def test_cancelled_stream_counts_the_tokens_previewed_after_a_cancelled_drain(harness):
+    harness.submit("c0", wait=Wait.STREAM)
+    [dispatch] = harness.host.take_commands(Dispatch)
+    harness.host.report(EngineDraining(0))
+    harness.host.attach(build_progress(dispatch, 0, "a"))
+    harness.host.report(build_batches(dispatch))
+    harness.send(calls.CancelCall, "c0")
     assert sum(record.usage.output_tokens for record in harness.get_usage_records()) == 7

@@ -64,7 +64,7 @@ class ReportHandler:
             if type(report) is PreviewBatches:
                 self._waiters.relay_previews(report.batches)
                 if (engine := link.engines.get(report.engine)) is not None:
-                    engine.previewed_token_counts = report.token_counts
+                    engine.previewed_token_counts[:] = report.token_counts
             elif type(report) is EngineStatus:
                 engine = link.engines.get(report.engine)
                 if engine is not None and engine.is_enrolled and not engine.is_draining:
@@ -235,9 +235,11 @@ class ReportHandler:
             pool.attempts.start_streaming(call)
 
     def _add_engine(self, link: HostLink, spec: EngineSpec, now: float) -> None:
-        engine = link.engines.get(spec.engine)
-        if engine is None or engine.is_draining:
+        previous = link.engines.get(spec.engine)
+        if previous is None or previous.is_draining:
             engine = link.engines[spec.engine] = EngineHandle(spec, link.incarnation)
+            if previous is not None:  # Its attempts continue, and keep that handle.
+                engine.previewed_token_counts = previous.previewed_token_counts
             self._pools.add_engine(engine, now)
             self._sharing.handle_new_engine(engine)
 

@@ -59,7 +59,7 @@ class EngineHandle(msgspec.Struct, gc=False, eq=False):
     attempt_count: int = 0
     is_draining: bool = False
     status: EngineStatus | None = None
-    previewed_token_counts: bytes = b""
+    previewed_token_counts: bytearray = bytearray()
     """The latest `PreviewBatches.token_counts`, which `count_previewed_tokens` decodes."""
     policy_state: object = None
     is_enrolled: bool = False
