@@ -44,3 +44,13 @@ def test_removed_engine_gets_no_call_and_no_share_before_the_next_pass():
     fleet.policy.update_shares(fleet.engines[2:], fleet.now)
     fleet.run_pass(fleet.now + 1)
     assert all(fleet.bound_engines[call] not in removed for call in calls)
+
+
+def test_removed_reserved_engine_gets_no_call_before_the_next_pass():
+    fleet = StoreFleet(100)
+    fleet.reserve_engine()
+    reserved = [engine for engine in fleet.engines if engine.policy_state.is_reserved]
+    for engine in (removed := reserved[:2]):
+        remove_engine(fleet, engine)
+    calls = [fleet.submit_call(f"p{index}", 100) for index in range(200)]
+    assert all(fleet.bound_engines[call] not in removed for call in calls)

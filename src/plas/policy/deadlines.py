@@ -141,7 +141,8 @@ class DeadlinePlacement(Placement):
         copies, stored = self.find_copies(call, cached, now)
         eligible = self._pool.list_eligible(call)
         loads = self._list_candidates(call, copies, priority.get_class())
-        loads += [load for load in self._reserved if self._pool.is_eligible(call, load)]
+        # A removed engine stays in `_reserved` until the next `update_engines`.
+        loads += [x for x in self._reserved if x.is_usable and self._pool.is_eligible(call, x)]
         if not (loads := self._filter_engines(list(dict.fromkeys(loads)), call, urgency)):
             is_sample = len(eligible) > CANDIDATE_COUNT
             loads = self._filter_engines(eligible, call, urgency) if is_sample else []
