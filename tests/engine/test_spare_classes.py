@@ -2,6 +2,9 @@
 
 import pytest
 
+from plas.engine.adapter.gauges import ServerLoad
+from plas.engine.adapter.load_tracker import LoadTracker
+from plas.engine.adapter.slots import QUEUED_DELAY_S
 from plas.protocol.engines import Finished
 from plas.protocol.priority import BATCH, EXCESS, Priority
 from plas.protocol.segments import pack_segment
@@ -64,6 +67,24 @@ def test_foreground_call_takes_the_slot_of_the_latest_batch_request():
         harness.dispatch_call(attempt_id, priority=priority, is_streaming=False)
     harness.dispatch_call(4, priority=FOREGROUND_PRIORITY)
     assert (sorted(harness.open_requests), list_aborted_ids(harness)) == ([1, 3, 4], [2])
+
+
+@pytest.mark.parametrize(("running_count", "expected_ids"), [(8, [9, 8]), (9, [])])
+def test_foreground_call_displaces_the_batch_requests_that_probe_for_more_slots(
+    running_count, expected_ids
+):
+    harness = Harness(max_num_seqs=None)
+    tracker = LoadTracker(harness.engine.requests)
+    for now in range(5):
+        tracker.record_load(ServerLoad(8, 9, 400 * now), now)
+    harness.advance_time(5 + QUEUED_DELAY_S)
+    tracker.record_load(ServerLoad(8, 0, 4000), 5 + QUEUED_DELAY_S)
+    for attempt_id in range(1, 10):
+        harness.dispatch_call(attempt_id, priority=BATCH_PRIORITY, is_streaming=False)
+    tracker.record_load(ServerLoad(running_count, 9 - running_count, 4400), 5 + QUEUED_DELAY_S)
+    harness.dispatch_call(10, priority=FOREGROUND_PRIORITY)
+    assert 10 in harness.open_requests
+    assert list_aborted_ids(harness) == expected_ids
 
 
 def test_foreground_call_takes_the_cache_of_batch_requests():

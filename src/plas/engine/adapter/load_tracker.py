@@ -70,6 +70,8 @@ class LoadTracker:
     def _adjust_slots(self, sample: _Sample) -> None:
         slots, queued, load, now = self._requests.slots, self._queued, sample.load, sample.time
         requests = self._requests.by_attempt.values()
+        if load.running_count > slots.full_count:
+            slots.full_count = math.inf
         # A request also counts as waiting while the server loads its context.
         if load.waiting_count <= sum(request.can_be_loading(now) for request in requests):
             queued.clear()
@@ -88,6 +90,7 @@ class LoadTracker:
         if len(queued) == queued.maxlen and is_decoding and not is_growing:
             self._largest_batch = max(batch_sizes)
             slots.decrease(self._largest_batch, QUEUED_DELAY_S, now)
+            slots.full_count = self._largest_batch
 
     def _confirm_requests(self, load: ServerLoad, has_worked: bool, now: float) -> None:
         """Attribute a deficit in the count to the requests that were new when it appeared."""

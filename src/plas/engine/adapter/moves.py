@@ -83,7 +83,8 @@ def select_displaced_attempts(
     match = requests.cache.match_prompt(attempt.dispatch, now)
     missing_tokens = requests.cache.count_pinned_tokens() + sum(outputs) - cache_tokens
     missing_tokens += match.prompt_tokens - match.pinned_tokens
-    missing_slot_count = len(requests.by_attempt) + 1 - requests.slots.count
+    slots = requests.slots
+    missing_slot_count = len(requests.by_attempt) + 1 - min(slots.count, slots.full_count)
     candidates = [item for item in zip(spare, outputs, strict=True) if _can_move(item[0].attempt)]
     candidates.sort(key=lambda item: item[0].attempt.scheduling.level >= BATCH_LEVEL)
     victims: list[Attempt] = []

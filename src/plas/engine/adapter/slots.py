@@ -18,6 +18,9 @@ class SlotLimit:
         self.count = self._initial_count = initial_count
         self.max_count = max_count or math.inf
         """The limit that the server or the operator has stated."""
+        self.full_count = math.inf
+        """The batch size at which the server's load reports showed it full, until one shows more.
+        A `count` above this is a probe, whose further requests can wait inside the server."""
         self._time_scale = time_scale
         self._delay_s = self._next_increase_at = 0.0
 
