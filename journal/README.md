@@ -10,6 +10,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [admission](admission.md): one admission controller, and the promotion threshold.
 - [admission-queue](admission-queue.md): where a batch program waits for admission.
 - [spare-capacity](spare-capacity.md): the batch class, floods and weights in the order of the queues.
+- [batch-engines](batch-engines.md): engines with long steps for a large batch load, and batch work during a peak.
 - [weighted-slots](weighted-slots.md): the progress bound for calls of any size.
 - [fair-promotion](fair-promotion.md): the first proved bound, whose rules for engines remain.
 - [takeover-clocks](takeover-clocks.md): how a call's wait survives a takeover.

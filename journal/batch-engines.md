@@ -82,4 +82,22 @@ Above 6 waiting interactive calls per engine, no batch program is now admitted, 
 | Both above 6, and the other changes (chosen) | 2.52 | 197 | | 687 |
 
 The batch now waits out the peak, as its class says, and does the same work. A limit of 4 cost `rollouts` about 4 s, because short peaks reach it.
-The rest of the rise is the length of the steps: short programs' median slowdown rises by as much, from 1.42 to 1.69.
+The rest of the rise is the length of the steps: short programs' median slowdown rises about as much, from 1.42 to 1.69.
+
+## Fresh seeds
+
+[The manual](../docs/policy-benchmarks.md#batch-work-and-floods) has seeds 601 to 603, which ran once, after all tuning. Stock servers take 1.14, 1.11 and 1.24 times as long as on 0.4.0.
+The third seed is the heaviest, and meets 1.25 with no margin. There the backlog of rollouts outlasts the troughs, and the cache limits it, which long steps do not change.
+Its p99 of 2.84 leaves about 6 s that a higher step limit could gain.
+
+## Probing for slots
+
+Beside 400 workers of one tenant on two live stock servers, 8 sessions had a first-token p99 of 1.5, 3.1, 3.1, 4.1 and 5.7 s, against a limit of 5.
+I blamed a backlog of prefills, because the adapter's predictions omit the decodes of their steps. Counting those gave 0.9, 1.5 and 4.9 s, so that was wrong.
+
+The servers' gauges showed 128 running requests and 3 waiting ones at each slow call. vLLM does not state its slots, so the adapter probes for 25% more
+30 s after it has seen a full server. Excess requests filled the probe, and a foreground call queued behind them inside the server, where nothing displaced them.
+The adapter now remembers the batch size at which the load reports showed a queue, until a report shows more, and a foreground call displaces spare requests down to it.
+Five runs then gave 0.2 s each. Simulated servers have no load reports, so no simulated figure changes.
+
+The sessions' very first calls, before that measurement starts, still wait about 25 s. The workers' calls had started as foreground calls while their tenant was alone, and keep their slots.

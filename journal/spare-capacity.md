@@ -199,7 +199,7 @@ service for as long as they were bound. Recomputes do not count either: with the
 | Stock | 2.94, 2.97, 2.94 | 111, 119, 110 | 1.17, 1.28, 1.29 |
 
 Before, seeds 201 to 203 gave 126 to 164 s on built-in engines, and 191 to 419 s on stock servers. Two stock seeds still miss 1.25, and their p99 leaves no slack
-to spend. On the tuning seed, recomputes take 0.04 of the stock servers' time, nearly as much as the 0.05 at which the backlog drains. That is what stands in the way.
+to spend. On the tuning seed, recomputes take 0.04 of the stock servers' time, nearly as much as the 0.05 at which the backlog drains. [batch-engines](batch-engines.md) closed that gap later.
 
 The four-hour swing on 4 stock servers first gave 2.69 and 2.68, against 2.36, 2.38, 2.37 without batch work, which misses +0.3. The margin at intensity 0 was then lowered
 from 0.15 to 0.1, after seeing those two seeds and after the runs above. It gives 2.65, 2.64, 2.65, and on built-in engines 2.59, 2.56, 2.58 against 2.36, 2.36, 2.38.
@@ -227,4 +227,4 @@ Alone, they completed 738 calls from 50 to 180 s, and 807 to 846 on 0.4.0. The c
 | The cost model with all slots full | | | 2,005 |
 
 The steady rate is 2 to 4% below that of 0.4.0, which these runs do not explain.
-From 50 to 180 s alone, the sessions' p99 was 4.0 to 4.8 s in three runs on a busy machine, and 4.6 s before these changes. The limit is 5 s, and the cause is not known.
+From 50 to 180 s alone, the sessions' p99 was 4.0 to 4.8 s in three runs on a busy machine, and 4.6 s before these changes. The limit is 5 s. [batch-engines](batch-engines.md#probing-for-slots) has the cause.

@@ -25,8 +25,8 @@ run_sweep baselines swing --seeds $three_seeds --loads 0.55 0.65 \
 
 run_sweep models mixed-models --policies plas thunderagent --seeds 501 502 503 --loads 0.55 0.6
 
-run_sweep batch rollouts --policies plas --seeds 301 302 303 --loads 0.6
-run_sweep stock-batch rollouts --policies plas --seeds 301 302 303 --loads 0.6 \
+run_sweep batch rollouts --policies plas --seeds 601 602 603 --loads 0.6
+run_sweep stock-batch rollouts --policies plas --seeds 601 602 603 --loads 0.6 \
   --stock-engines --no-finish
 
 sweep_scenarios() {
