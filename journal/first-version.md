@@ -1,6 +1,6 @@
 # The first version
 
-The tag `first-version` is commit `3ffecebfabc6e727eacbae41534ef3638370a2b7`, the first on which `plas demo`,
+`first-version` is commit `3ffecebfabc6e727eacbae41534ef3638370a2b7`, the first on which `plas demo`,
 `plas replay` and `plas bench` ran end to end. Later versions are measured against it with plain `plas bench`.
 
 Three alternating runs on an otherwise idle 32-core AMD EPYC virtual machine:
@@ -43,3 +43,24 @@ At `d171570`, the p99 was 23 to 24 ms against 85 to 103, and a call cost 639 to 
 later day both versions were slower, and the first version used less CPU.
 Its latency was then 15 times as high, so its batches were probably much larger. `ea3fc45`, which has the call path of
 `d171570`, cost 974 to 998 µs on that day.
+
+## The main job in three versions
+
+Each version replayed the same three files of `swing` live, with its own client and default settings: load 0.60, 20 built-in engines, time scale 6, seeds 601 to 603.
+All nine runs were side by side on one loaded machine, at nice -10. One period warmed up, one was scored, and the runs stopped at 6,600 s.
+
+    plas workload generate swing --periods 2 --engines 20 --load 0.60 --seed SEED --output FILE
+    plas up --engines 20 --time-scale 6 --gateways 1
+    plas replay FILE --url URL --score-from-s 2400 --score-until-s 4800 --stop-s 6600
+
+| | 3ffeceb, the first | ebf8cea, 0.4.0 | 861aacc1, 0.5.0 |
+|---|---|---|---|
+| Short p99 slowdown | Unfinished at the stop | 2.62, 2.50, 2.56 | 2.63, 2.51, 2.56 |
+| Short p50 | 45.9, 36.4, 45.4 | 2.03, 1.98, 2.00 | 2.03, 1.97, 2.00 |
+| Short p99.9 | Unfinished | 6.33, 4.00, 4.96 | 4.08, 3.94, 4.10 |
+| Programs rejected at least once | 20%, 15%, 21% | 0 | 0 |
+| Scored programs unfinished, of about 13,600 | 4,782; 4,452; 4,847 | 69, 48, 58 | 66, 48, 58 |
+| Prefill over the minimum | 12.3, 12.7, 12.3 | 1.22, 1.16, 1.19 | 1.22, 1.17, 1.20 |
+| Longest wait of a call, s | 147, 138, 143 | 464, 463, 464 | 469, 468, 464 |
+
+No program failed in any run. The first version thrashes its caches. On this traffic 0.5.0 equals 0.4.0 within 0.4%; its gains are on long sessions and beside batch work.

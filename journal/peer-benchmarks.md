@@ -270,3 +270,19 @@ plas then ran load 0.50 again at e3709714, which has the fourth change and a new
 
 That delay is still about 30 ms of wall time, so the fourth change shows no gain here: the time scale already divides the commit interval that it avoids.
 What stands in the way is that delay, of which about 20 ms also occur on an idle fleet, times the time scale. A run at real speed takes 90 minutes, and was not made.
+
+### The final policy
+
+plas ran the same six files again at 36ecced6, at time scale 2. The peers did not, since neither they nor the files had changed. The machine's load average was
+60 to 130, but at nice -10 the engines' loops lagged by only 0.7 ms on average and at most 54 ms, and the VM did not stall. Part of the gain is therefore the machine's.
+
+| Load | Before | At 36ecced6 | Simulated | Calls before the stop |
+|---|---|---|---|---|
+| 0.25 | 1.87, 2.08, 2.30 | 1.88, 1.89, 1.59 | 1.50, 1.78, 1.63 | 11,999; 13,779; 12,758 |
+| 0.50 | 3.17, 5.13, 3.30 | 2.66, 2.81, 2.90 | 2.97, 2.50, 2.65 | 22,133; 24,919; 24,018 |
+
+With about 1,200 scored programs, the p99 is the twelfth worst, which explains why a live run can beat its own simulation.
+In the earlier runs at 0.50, plas completed 4 to 6% fewer calls than the peers before the stop, because it defers long programs.
+
+The manual no longer has the CPU time of an unstreamed call of 2,000 tokens, which was measured on 0.4.0: 694 µs in sglang-router, against 635 µs
+in the gateway and scheduler plus 269 µs in the store.
