@@ -4,7 +4,7 @@
 
 Show that control-plane CPU per call stays within 1.25 times, and short programs' p99 slowdown within
 10%, from 4 to 64 machines of 200 engines, and that the promises hold when machines are killed. Only
-then run 1,000 single-core machines. `docs/scaling.md` has the method and the current figures.
+then run 1,000 single-core machines. [The last section](#the-published-table-and-the-procedure) has the method.
 
 ## Arithmetic, and a wrong guess
 
@@ -149,7 +149,7 @@ still sends a whole map to each cell at each step, which is quadratic in bytes.
 
 ## 1,000 machines as one fleet
 
-Commit 60f3dbf; `docs/scaling.md` has the table. The run took 448 core-hours, of which 282 were start-up.
+Commit 60f3dbf; the last section has the table. The run took 448 core-hours, of which 282 were start-up.
 
 | | 12 machines, 8 engines each | 12 machines, 5 engines each | 1,000 machines, 5 engines each |
 |---|---|---|---|
@@ -176,3 +176,41 @@ costs more than twice as much as on 64 machines.
   the moving slots were reassigned when the load ended, so the final sweep ran only beside the check.
 - The clients fetch their ledger lines after their own open calls have ended, so no step waits for an idle
   fleet. Servers record their outages themselves. Checking 9 million calls took 40 s.
+
+## The published table and the procedure
+
+These were in docs/scaling.md, and describe commit 60f3dbf.
+
+| Machines of one core | 12 | 1,000 |
+|---|---|---|
+| Cells, and cells added at the peak | 2 + 1 | 240 + 10 |
+| Calls per second; live programs | 298; 1,469 | 35,429; 174,347 |
+| Gateway, scheduler and store CPU per call, µs | 1,024 + 1,608 + 1,626 | 1,301 + 1,714 + 1,470 |
+| Short p99 slowdown before the faults (simulated: 2.16) | 2.15 | 2.20 |
+| Short p99 slowdown of the whole run | 2.46 | 3.93 |
+| Machines killed; longest outage | 1; 10 s | 100; 49 s |
+| Programs moved; failed; rejected | 1,902; 0; 0 | 34,942; 0; 0 |
+| Calls checked; violations | 79,932; 0 | 8,985,213; 0 |
+
+Each size ran once. A cell has three servers with five simulated engines each at time scale 2, a SQLite
+store, and a client machine. Every client sends to every cell, a tenth of its programs through chat
+completions, and one tenant has half of the clients. The load is 600 s of `swing` at 0.55, from its ramp
+on. At the peak, servers lose power for about 10 s while cells are added. The large resize took 145 s, and
+outlasted the load. The virtual machines differ up to fourfold in speed, with round trips of 2 ms.
+
+Install the checkout on each machine, with the same `PLAS_FLEET_SECRET`. Use a private network, because
+`share` has no authentication. The machines use ports 7000 to 7299.
+
+```sh
+step() { python -m scripts.scale_out "$@"; }
+step configure --host $HOST --servers $SERVERS --clients $CLIENTS --cells 250 --initial-cells 240 \
+  --engines-per-server 5
+step share &
+step serve --store-directory /var/lib/plas &  # On servers, and again after a kill.
+plas init --config scale-out/cluster.toml     # Once.
+step generate; step wait                      # On clients, like the next two lines.
+step load --api chat --start-at $START & step load --api native --start-at $START; wait $!
+step check
+plas resize --config scale-out/cluster.toml   # Once, like the kills after $START + 220.
+step summarize --start-at $START; step simulate
+```

@@ -2,7 +2,7 @@
 
 The main job at full size: 4,000 stock servers of three models over a shared KV store, three PostgreSQL cells in three zones, and stock agents that stream
 and resend recorded Claude Code histories. [docs/scaling.md](../docs/scaling.md#the-target-fleet) has the setup and what the runner simulates.
-Each run took place once, on virtual machines whose speeds differed threefold and whose traffic passed through user-space tunnels.
+[A later run](target-fleet-rerun.md) traces this one's misses. Each run took place once, on virtual machines whose speeds differed threefold and whose traffic passed through user-space tunnels.
 
 One machine carries about 150 of those servers, so it could not answer two questions. Four machines told what a call costs on idle cores, which sized the full run.
 The full size told whether the peak fits in 64 cores, what grows with the numbers of hosts, shards and gateways, and how long the loss of a zone stalls a call.

@@ -1,1 +1,1 @@
-"""Runs a fleet on many machines, loads it and checks it. docs/scaling.md has the procedure."""
+"""Runs a fleet on many machines, loads it and checks it. See journal/scale-out.md."""

@@ -1,4 +1,4 @@
-"""One step of a scale-out run on one machine. docs/scaling.md gives the order of the steps."""
+"""One step of a scale-out run on one machine. journal/scale-out.md gives the steps' order."""
 
 import argparse
 import json
