@@ -98,6 +98,7 @@ I blamed a backlog of prefills, because the adapter's predictions omit the decod
 The servers' gauges showed 128 running requests and 3 waiting ones at each slow call. vLLM does not state its slots, so the adapter probes for 25% more
 30 s after it has seen a full server. Excess requests filled the probe, and a foreground call queued behind them inside the server, where nothing displaced them.
 The adapter now remembers the batch size at which the load reports showed a queue, until a report shows more, and a foreground call displaces spare requests down to it.
-Five runs then gave 0.2 s each. Simulated servers have no load reports, so no simulated figure changes.
+Five runs then gave 0.2 s each. From 150 to 450 s, the workers completed 1,717, 1,815 and 1,817 calls, against 1,801 to 1,840 before, and 1,941 to 1,944 alone.
+Simulated servers have no load reports, so no simulated figure changes.
 
 The sessions' very first calls, before that measurement starts, still wait about 25 s. The workers' calls had started as foreground calls while their tenant was alone, and keep their slots.
