@@ -18,6 +18,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [deadline-placement](deadline-placement.md): placement over a shared KV store, on stock servers.
 - [late-calls](late-calls.md): the order of late calls, pacing from the shard, local tiers, and admission over a tier.
 - [session-time](session-time.md): where the time of engines and of short programs goes, and the limit.
+- [policy-figures](policy-figures.md): what was measured again for 0.5.0, and the figures that left the manual.
 - [scheduling](scheduling.md): the first default policy (replaced).
 - [progress-bound](progress-bound.md): the bound when admitted programs grow (replaced).
 - [growth-forecast](growth-forecast.md): forecasts of that growth for admission (replaced).

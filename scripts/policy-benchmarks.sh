@@ -1,12 +1,11 @@
 #!/bin/sh
-# Reproduces the simulations of docs/policy-benchmarks.md, in about 15 core-hours.
+# Runs the workloads of docs/policy-benchmarks.md, all on 16 engines and three seeds, in about 15 core-hours.
 # Usage: scripts/policy-benchmarks.sh OUTPUT_DIRECTORY [RECORDED_SWING...]
 # A recorded swing is a workload file, such as one from `plas workload import --swing`.
 set -eu
 output=$1
 shift
-three_seeds="3101 3102 3103"
-six_seeds="$three_seeds 3104 3105 3106"
+three_seeds="601 602 603"
 
 run_sweep() { # NAME ARGUMENTS...
   name=$1
@@ -14,16 +13,16 @@ run_sweep() { # NAME ARGUMENTS...
   plas sweep "$@" --output-dir "$output/$name"
 }
 
-run_sweep loads swing one-tenant --policies plas --seeds $six_seeds --loads 0.55 0.6 0.65
+run_sweep loads swing one-tenant --policies plas --seeds $three_seeds --loads 0.55 0.6 0.65
 run_sweep capacity swing --policies plas --seeds $three_seeds --loads 0.6 0.62 --periods 12
-run_sweep overload swing --policies plas --seeds $six_seeds --loads 0.8 1.0
+run_sweep overload swing --policies plas --seeds $three_seeds --loads 0.8 1.0
 
 run_sweep baselines swing --policies plas --seeds $three_seeds --promotion-thresholds-s 120
 run_sweep baselines swing --seeds $three_seeds --policies fcfs fcfs-admission autellix
 run_sweep baselines swing --seeds $three_seeds --loads 0.55 0.65 \
   --policies thunderagent thunderagent-merged
 
-run_sweep models mixed-models --policies plas thunderagent --seeds 501 502 503 --loads 0.55 0.6
+run_sweep models mixed-models --policies plas thunderagent --seeds $three_seeds --loads 0.55 0.6
 
 run_sweep batch rollouts --policies plas --seeds 601 602 603 --loads 0.6
 run_sweep stock-batch rollouts --policies plas --seeds 601 602 603 --loads 0.6 \
