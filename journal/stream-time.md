@@ -2,7 +2,7 @@
 
 This continues [stream-cost](stream-cost.md). A call has a history of 122 KB and 300 tokens, which take 70 polls. A model took all figures on a
 32-core EPYC virtual machine, whose speed varied by 20% between sittings, so only runs at the same time are compared.
-[docs/performance.md](../docs/performance.md#streams-on-real-servers) has the final runs.
+[stream-relay](stream-relay.md) continues it.
 
 ## CPU time
 
