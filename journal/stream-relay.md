@@ -65,7 +65,7 @@ so 0.65 to 0.70, with first tokens of 33 and 28 ms. In another quiet sitting, th
 
 ## What stands in the way
 
-**The ratio is not reliably within 0.65, and never near 0.5.** At 300 calls/s, six of nine runs are below 0.65, two are at 0.65 and one is at 0.68. All nine meet the limits on the first token and the gaps.
+**The ratio is not reliably within 0.65, and never near 0.5.** At 300 calls/s, five of nine runs are below 0.65, three are at 0.65 and one is at 0.68. All nine meet the limits on the first token and the gaps.
 At 600 calls/s, a quiet machine gives 0.65 to 0.70.
 
 - **The kernel takes 1.7 ms,** of the 4.7 that half of the router's time allows. That is 67 reads of 7 to 8 µs, 67 writes of 12 µs, one connection and two transfers of the body.
