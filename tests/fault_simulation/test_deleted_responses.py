@@ -7,14 +7,15 @@ import pytest
 
 from tests.fault_simulation.fleet.erasure import ModelErasureScenario, ServerErasureScenario
 from tests.fault_simulation.fleet.history import Request
-from tests.fault_simulation.fleet.models import MAIN_ALIAS, ROLLOUT_STEPS, configure_models
+from tests.fault_simulation.fleet.models import MAIN_ALIAS
+from tests.fault_simulation.test_model_fleet import ModelFleet
 from tests.fault_simulation.test_session_programs import (
     build_call,
     list_names,
     run_call,
     send_request,
 )
-from tests.fault_simulation.test_stale_stores import Fleet, start_fleet
+from tests.fault_simulation.test_stale_stores import start_fleet
 
 __all__ = ["start_fleet"]
 
@@ -52,12 +53,6 @@ def test_program_with_an_erased_response_moves_and_continues(start_fleet):
         assert follow_up["usage"]["input_tokens"] > first["usage"]["total_tokens"]
         repeat = build_call("responses", "private", None, program_id)
         assert send_request(fleet, repeat).status == 410
-
-
-class ModelFleet(Fleet):
-    def __init__(self, simulation, data_directory, identity, config, first_port):
-        identity, config = configure_models(identity, config, ROLLOUT_STEPS["initial"])
-        super().__init__(simulation, data_directory, identity, config, first_port)
 
 
 def test_follow_up_of_a_deleted_response_is_not_reported_as_a_deleted_call(start_fleet):

@@ -47,6 +47,7 @@ class DeletingAgent:
         self._rng = scenario.simulation.create_rng(name)
         self._headers = {"x-session-id": name} if self._rng.random() < 0.5 else {}
         self._sent_count = 0
+        self._rejected_calls = []
 
     async def run(self, deployment):
         rng = self._rng
@@ -72,6 +73,13 @@ class DeletingAgent:
                 assert read_output_text(repeat.body) == read_output_text(call.body), "P1"
                 origin = dataclasses.replace(call, deletion_sent_at=math.inf, deleted_at=math.inf)
                 await self._run_call(deployment, origin, self._check_link)
+
+    async def repeat_rejected_calls(self, deployment):
+        """An earlier attempt can have copied the prompt of a parent before its deletion."""
+        for fields in self._rejected_calls:
+            response = await self._fetch(deployment, fields[2])
+            if response.status == 200:
+                self.calls.append(Call(*fields, response.body, response.received_at))
 
     def list_erased_texts(self):
         remaining = (call for call in self.calls if call.deleted_at == math.inf)
@@ -107,6 +115,7 @@ class DeletingAgent:
         if response.status != 200:
             is_excused = origin and origin.deletion_sent_at <= response.received_at
             assert is_excused and response.status in (400, 422), f"{link} {call_id} got {response}"
+            self._rejected_calls.append((call_id, text, request, messages))
             return None
         assert not origin or sent_at <= origin.deleted_at, f"{call_id} has used a deleted call"
         self._scenario.check_prompt(deployment, messages)
@@ -172,6 +181,7 @@ class ErasureMixin:
 
     def _run_under_faults(self):
         super()._run_under_faults()
+        self._run_clients(a.repeat_rejected_calls(self.deployment) for a in self._deleting_agents)
         self.simulation.run_for(PURGE_DURATION_S)
         texts = [text for agent in self._deleting_agents for text in agent.list_erased_texts()]
         self.counts["erased_response"] += len(texts)

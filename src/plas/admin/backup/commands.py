@@ -78,6 +78,8 @@ def back_up_cluster(data_dir: Path, backup_dir: Path) -> None:
         for cell in copies.keys() - slot_map.cells.keys():
             shutil.rmtree(directory / _get_store_name(config, cell))
         cell_sizes = fit_cell_sizes(identity.cell_sizes, slot_map)
+        # The copies can have a model that a reload has added meanwhile.
+        identity = read_json(data_dir / IDENTITY_FILE, Identity)
         write_json(directory / IDENTITY_FILE, replace(identity, cell_sizes=cell_sizes))
         for path in filter(Path.exists, (data_dir / CONFIG_FILE, data_dir / VERSION_FILE)):
             shutil.copy(path, directory)
