@@ -92,6 +92,32 @@ Not checked: P5 near its bound, since no wait outside outages exceeded 33 s; the
 wall clock jumps; TLS, proxies, the SDKs and SQLite; a rolling upgrade; real vLLM. The rule for reruns accepts any rerun near a fault of that
 server or host. The clients are closed loops, so an outage lowers the load.
 
+### Where the last features meet
+
+A further model, which had written none of them, tested the relay of previews, the erasure of responses, freed bodies and
+`plas up --server-url --cells`, from `9da663a8` on. It found no lost result, wrong prompt, rerun, hung call or text of another request.
+
+| Run | Extent |
+|---|---|
+| `--server-sharing`, then with added long streams that several requests join, leave and cancel | 6 and 34 seeds. 1,774 whole streams, 20,232 previews, 84 resizes in all |
+| The erasure scenarios with inferred programs and forks into other sessions | 16 seeds, 901 deletions. 6 runs failed with the first finding before its fix, and 1 with the fourth |
+| `--recovery` with deleted responses | 8 seeds, 1,256 deletions, 31 recoveries |
+| `plas up` with 1 to 3 cells and three mock servers, under kills and pauses, on PostgreSQL and on SQLite | 4 minutes each. 11 resizes, 1,764 whole streams, 285 cancelled ones, 1,760 deletions. In the second, 12% of requests failed and the prompt cache had 40 kB |
+| Every store process killed up to 150 ms after a promotion | 18 times. The cell served after 6 to 10 s, with all 3,051 results. The repair need not have run |
+
+| Finding | State |
+|---|---|
+| Under an alias, a follow-up of a deleted inferred program got 410, which says that it has run | Fixed |
+| After a cancelled drain, as of a shared engine, a cancelled stream's usage lacked up to 5 s of output | Fixed |
+| A backup lacked a model that a reload added while it ran. With the earlier configuration, the restored cluster never became ready, and rejected the advised `retired = true` | Fixed |
+| A retry gets 400 for a deleted parent while its earlier attempt, which has copied the prompt, is being admitted. That call runs and keeps the copy | Open. A later repeat gets its result, as the simulation now checks |
+| A failed follow-up keeps the text of its deleted ancestors | Documented |
+| A stream that is cancelled between a takeover and its host's next report has 0 `output_tokens`. Its program's service counts them | Open. 3 of 151 in the first live run |
+| The repeat of an interrupted shrink deletes a store that was copied to the linked disk and has not started yet | Documented. Its test does fail on the earlier code |
+
+`303c2fa0` was right to change the scenario. In all four seeds, a reload fell within a backup, and `plas up` does give the configuration's models
+engines. But the same mismatch caused the third finding, which no simulation shows, because none restores with an earlier configuration.
+
 ## The native load
 
 It covers what `plas chaos` does not send. 200 workers run programs of seven kinds: sequences with
