@@ -5,13 +5,14 @@ import json
 import anthropic
 import pytest
 
+from plas.deploy.local import LocalCluster
 from plas.protocol import calls
 from plas.runtime.config import GatewaySettings
 from tests.gateway import conftest
 from tests.gateway.stored_calls import admit_call
 from tests.prompts.cases import SYSTEM, USER, build_function
 
-start_scripted, scripted, cluster = conftest.start_scripted, conftest.scripted, conftest.cluster
+start_scripted, scripted = conftest.start_scripted, conftest.scripted
 
 CODEX_TOOLS = [build_function("run"), {"type": "web_search", "external_web_access": True}]
 
@@ -47,6 +48,13 @@ def test_operator_can_omit_only_the_web_search_of_codex(start_scripted):
     assert b"web_search" not in submit.content
     body = {"input": "a", "tools": [{"type": "web_search"}]}
     assert scripted.send("POST", "/v1/responses", body).read_json()[0] == 400
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """It has one engine, because placement can prefer another to a prefix that saves only 6 ms."""
+    with LocalCluster(tmp_path_factory.mktemp("cluster"), "--engines", 1) as cluster:
+        yield cluster
 
 
 @pytest.mark.parametrize("is_streaming", [False, True])
