@@ -29,6 +29,9 @@ Keeping those tombstones would have grown the store with every session, and prot
 second half, both stores had 700 to 1,500 rows of programs and 10,000 to 23,000 index rows, as the purges of the log came and went. The SQLite file
 stayed at 96 MB for the last 180 s. PostgreSQL's tables without the log were at 39.9 MB, and grew by 1 MB in the last 120 s, less in each minute.
 
+At 9da663a8, PostgreSQL ran for 1,200 s and 227,000 calls. Its tables without the log had 29.3 MB after a third of the run, 38.0 MB after two thirds, and 38.6 MB at its end.
+With the log, the size moved between 35 and 101 MB. Programs stayed below 1,100 rows and the index below 19,000. In a run of 600 s, the SQLite file stayed at 59.4 MB for the last 180 s.
+
 ## Retention during a resize
 
 Only rows of reassigned slots are skipped. `ReadExpired` returns the oldest rows, so skipped ones would hide all others. They

@@ -71,3 +71,21 @@ calls waited up to 32 s beside 35 free slots, because a shard [borrowed only nea
 **The store's outage is bound by capacity.** 60 s at 168 busy slots leave 10,080 slot-seconds, and 228 of 240 slots are unreserved, so the drain takes 168 s.
 On a quieter machine the servers ran 230 calls throughout, first calls waited at most 1.7 s from 10 s after the return, and the longest wait was 83 s.
 No call reached the promotion threshold of 450 s. Only an order that slows short programs would shorten the longest wait, so nothing was changed.
+
+## The rerun at 9da663a8
+
+docs/failures.md has its figures; the two outages of a cell ran at d1c80899. The machine was overloaded throughout, and the hosts logged lags of up to 5 s. After five of the events, the
+backlog had not drained in 240 s, with about 140 of 228 slots in use. Side by side under such load, c4edbb39 and 9da663a8 both filled only 90 to 200 slots, with 264 and 276 open calls,
+so we attribute that to the machine. A quiet machine has not confirmed it. The rolling restart was not repeated. One target was missed: a killed server's streams ended after 4.2 to 6.3 s, instead of 5.
+After a gateway's kill and its pause, some calls that began 15 to 20 s into the fault also stalled for over 15 s. They were not traced, and can belong to the next event.
+
+On a quieter machine, 71e4ab36 had these longest stalls, in s:
+
+| Killed, paused, cut off | |
+|---|---|
+| Store primary | 3.4, 3.2, 3.4 |
+| Scheduler | 9.3, 10.3, 5.6 |
+| Server | 1.3, 20, 28 |
+| Engine host | 20, 23, 28 |
+| Gateway | 2.5, 27, 27 |
+| The store, paused for 60 s; a cell's store and schedulers, killed for 120 s | 107; 104 |
