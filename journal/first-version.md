@@ -64,3 +64,24 @@ All nine runs were side by side on one loaded machine, at nice -10. One period w
 | Longest wait of a call, s | 147, 138, 143 | 464, 463, 464 | 469, 468, 464 |
 
 No program failed in any run. The first version thrashes its caches. On this traffic 0.5.0 equals 0.4.0 within 0.4%; its gains are on long sessions and beside batch work.
+
+## Plain `plas bench` in three versions
+
+Three alternating runs on an otherwise idle 32-core AMD EPYC virtual machine, with SQLite on its disk. Each carried the 4,000 calls/s, and every answer was right.
+
+| | 3ffeceb, the first | ebf8cea, 0.4.0 | 58948430, 0.5.0 |
+|---|---|---|---|
+| Added latency p50, ms | 38, 50, 102 | 15, 17, 18 | 18, 34, 32 |
+| Added latency p99, ms | 90, 149, 293 | 29, 45, 53 | 31, 79, 68 |
+| Cluster CPU per call, µs | 716, 761, 824 | 898, 994, 1,003 | 860, 1,064, 1,044 |
+| of which gateway | 194, 214, 242 | 250, 273, 275 | 259, 305, 300 |
+| scheduler | 159, 173, 192 | 298, 336, 339 | 309, 394, 391 |
+| engine host | 159, 175, 194 | 176, 197, 201 | 169, 213, 208 |
+| store | 205, 200, 197 | 175, 189, 188 | 123, 151, 145 |
+| Disk writes per call, KB | 74, 70, 61 | 20, 20, 19 | 18, 16, 16 |
+| Peak memory, MB | 428, 433, 442 | 515, 519, 521 | 544, 544, 548 |
+
+**0.5.0 has a higher latency than 0.4.0 in all three runs,** and took more CPU time in two. Its commit interval grows with a scheduler's utilization, which
+saves the store's CPU and the disk's writes. Every version slowed after the first round. In its two slow runs 0.5.0 had 0.2 and 0.1 cores of steal time, against 0.03 and 0.04
+for 0.4.0, and its clients took a tenth more CPU too, so part of that gap is probably the machine's. It was not isolated.
+Against the first version, the p99 is a quarter to a half, the writes are a quarter, and a call takes 20 to 40% more CPU time.
