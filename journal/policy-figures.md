@@ -8,7 +8,7 @@ About four cores were available for an hour, so this was left out:
 
 - Several rows have one seed or 4 engines instead of three seeds and 16. The baselines, whose rules have not changed, were not repeated.
 - The scenarios, and `swing` at 0.65 on 16 engines, are from [6fb0c1ed](late-calls.md#the-other-published-rows). The later changes need sessions, a host tier, several models or batch programs,
-  which these lack. Repeats of `human-pauses` (2.63) confirm that.
+  which these lack. Repeats of `human-pauses` (2.63), `equal-length` (7.02), `flash-crowd` (3.06), `wide-fan-out` (3.13), `hour-long` (2.32), `long-pauses` (2.38) confirm that.
 - The tables below left the page. They are from 0.4.0, or from the commits that [late-calls](late-calls.md) names.
 
 Fresh seeds were worse in three places: the outage (3.67 on one seed, against 2.49 to 2.75), load 0.55 (3.04 on one, against at most 2.99), and small pools
@@ -42,3 +42,16 @@ At load 1.00, on 4 engines and one seed, goodput is 0.54. It would be 0.64 witho
 
 Capacity is about 0.61. Four periods carry more, because long programs wait. Beyond capacity, the retries of rejected
 programs count as slowdown. Steps take 1 / (1 − u) times as long at utilization u, so the floor at load 0.55 is about 2.2.
+
+## The outage's worst seed
+
+The remaining 11 engines are offered about 0.9 until the peak ends, against a limit of 0.62. Seed 602 has 751 short programs, so the eighth slowest sets the p99. Eleven exceed 3:
+
+| Programs | Arrival after the loss | Where their time went |
+|---|---|---|
+| 3 turns of under 0.5 s | 2 to 15 s | Loads of 0.2 to 0.3 s, and slow steps while the lost engines' calls restart |
+| 3 cold prompts of 170,000 to 250,000 tokens | 64 to 108 s | 8 to 21 s in the shard's queue, and then 22 to 48 s of decoding on full engines |
+| 2 stored contexts of 234,000 tokens | 20 s; 140 s | 6 s in that queue; 17 s until the first token, for 5,000 new tokens |
+| 3 stored contexts of 169,000 tokens | 5 to 25 minutes | Loads of 0.5 to 1.6 s, against 0.5 to 0.7 s alone |
+
+No single rule causes these. The large prompts need a fifth of a full cache, and their prefill lowers their rank, which protects the many smaller turns. No change was tried.
