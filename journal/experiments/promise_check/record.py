@@ -60,9 +60,9 @@ class Index:
             (f["end"] for f in self.faults if f["action"] == "upgrade"), default=0
         )
         self.stopped_at = min(
-            (f["start"] for f in self.faults if f["action"] == "upgrade"), default=0
+            (f["stopped_at"] for f in self.faults if f["action"] == "upgrade"), default=0
         )
-        """The time at which the old release began to stop."""
+        """The time after which no gateway of the old release answered."""
         self.attempts = defaultdict(lambda: defaultdict(list))
         """The ledger lines by program key, and then by call ID, attempt and engine."""
         for line in record["ledger"]:
@@ -84,7 +84,7 @@ class Index:
             }
             run["samples"].append((line["time"], line["token_count"]))
         self.restored_programs, self.restored_operations = {}, set()
-        """What a restore can have rolled back. A program's value is the time of the backup."""
+        """What a restore can have rolled back. A program's value is the backup's last commit."""
         self.all_requests = self.requests
         for fault in self.faults:
             if fault["action"] == "restore":
@@ -122,8 +122,15 @@ class Index:
                 keys.add(key := get_program_key(event))
                 if key not in intact_programs and not event.get("is_probe"):
                     lost_ids.add(id(event))
+        # A store without two of its members commits nothing, so a backup then has an older state.
+        loss_times = sorted(
+            fault["start"]
+            for fault in self.list_faults(start, start)
+            if fault["role"] == "db" and fault["cell"] in restore["cell"] and fault["end"] > start
+        )
+        committed_at = loss_times[1] if len(loss_times) > 1 else start
         self.restored_programs = (
-            dict.fromkeys(keys - intact_programs, start) | self.restored_programs
+            dict.fromkeys(keys - intact_programs, committed_at) | self.restored_programs
         )
         for operation, events in self._group_by_operation(self.requests).items():
             keys = {key for key in map(get_program_key, events) if key[1]}

@@ -80,6 +80,7 @@ class Scenario:
         await fleet.disable_faults()
         started_at = time.time()
         await fleet.stop_nodes(fleet.list_nodes(*ROLES), is_graceful=self.random.random() < 0.3)
+        stopped_at = time.time()
         await fleet.stop_nodes(fleet.list_nodes("db"), is_graceful=self.random.random() < 0.5)
         fleet.plas, fleet.is_old_release = str(Path(sys.executable).with_name("plas")), False
         fleet.start_nodes(fleet.list_nodes("db"))
@@ -88,7 +89,14 @@ class Scenario:
         fleet.start_nodes(fleet.list_nodes(*ROLES))
         await self.wait_for_engines()
         await asyncio.gather(*map(fleet.wait_for_store, (0, 1)))
-        self.record_event(kind="fault", node="", role="all", action="upgrade", start=started_at)
+        self.record_event(
+            kind="fault",
+            node="",
+            role="all",
+            action="upgrade",
+            start=started_at,
+            stopped_at=stopped_at,
+        )
 
     async def add_models(self):
         fleet = self.fleet
