@@ -113,7 +113,7 @@ A further model, which had written none of them, tested the relay of previews, t
 | A retry gets 400 for a deleted parent while its earlier attempt, which has copied the prompt, is being admitted. That call runs and keeps the copy | Open. A later repeat gets its result, as the simulation now checks |
 | A failed follow-up keeps the text of its deleted ancestors | Documented |
 | A stream that is cancelled between a takeover and its host's next report has 0 `output_tokens`. Its program's service counts them | Open. 3 of 151 in the first live run |
-| The repeat of an interrupted shrink deletes a store that was copied to the linked disk and has not started yet | Documented. Its test does fail on the earlier code |
+| The repeat of an interrupted shrink deletes a store that was copied to the linked disk and has not started yet | That change is [reverted](bugs/linked-store-is-not-deleted.md) |
 
 `303c2fa0` was right to change the scenario. In all four seeds, a reload fell within a backup, and `plas up` does give the configuration's models
 engines. But the same mismatch caused the third finding, which no simulation shows, because none restores with an earlier configuration.

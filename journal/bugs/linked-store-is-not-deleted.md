@@ -10,9 +10,11 @@
 `member` directory and Patroni log. It then removes the link, so no later resize touches that disk. It also no longer takes
 an operator's directory such as `store-1-old` for a member's.
 
-A model then showed that a leftover link could lead a later resize to another cluster's store. The resize therefore marks the
-directory of each retired store that still runs, and any store that starts there removes the mark. Without a mark, the resize logs the
-path and removes only the link. The first remedy, following only the links of cells that had just stopped, left the store after an interruption.
+A model then showed that a leftover link could lead a later resize to another cluster's store. A link is therefore followed only
+for a cell that has run until this resize. For another cell, the resize logs the path and removes only the link.
+
+**Tried and reverted.** A marker file in the retired store's directory, which any starting store removed, let the repeat of an interrupted
+shrink delete the store too. It also deleted another cluster's store that had been copied there and had not started yet. A leftover store is the smaller harm.
 
 **Cost.** The lock file and etcd's log remain there.
 

@@ -21,7 +21,7 @@ from plas.admin.recover import RecoveryOptions, recover_fleet
 from plas.admin.recovery_plan import Loss
 from plas.cli.node_config import load_node_config
 from plas.cli.options import add_readiness_argument
-from plas.deploy.data_directory import IDENTITY_FILE, RETIRED_FILE, lock_cluster
+from plas.deploy.data_directory import IDENTITY_FILE, lock_cluster
 from plas.deploy.member.context import MemberContext
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.files import sync_path
@@ -115,8 +115,6 @@ def run(arguments: argparse.Namespace) -> int:
 def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     with lock_cluster(arguments.data_dir) as lock_fd:
         arguments.data_dir.chmod(0o700)
-        (arguments.data_dir / RETIRED_FILE).unlink(missing_ok=True)
-        sync_path(arguments.data_dir)
         sync_path(arguments.data_dir.resolve().parent)
         if arguments.member:
             uvloop.run(_run_member(config, arguments, lock_fd))

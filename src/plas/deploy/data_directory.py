@@ -19,8 +19,6 @@ CONFIG_FILE = "cluster.toml"
 IDENTITY_FILE = "identity.json"
 PROCESSES_FILE = "cluster.json"
 VERSION_FILE = "version.json"
-RETIRED_FILE = "retired"
-"""Exists in the directory of a retired store, until a store starts there again."""
 POSTGRES_SUBDIRECTORY = Path("member", "postgres")
 INCOMPLETE_SUBDIRECTORY = ".incomplete"
 """Exists while `plas restore` fills the directory."""

@@ -41,7 +41,7 @@ from plas.launcher.reload_status import (
     SizeRequest,
     read_size_request,
 )
-from plas.launcher.retired_stores import delete_stores, mark_stores, record_store_urls
+from plas.launcher.retired_stores import delete_stores, record_store_urls
 from plas.launcher.server_models import ServerModels
 from plas.launcher.supervisor import Supervisor
 from plas.launcher.topology import LOOPBACK, ClusterPlan, Topology, get_connect_host
@@ -187,8 +187,7 @@ class Launcher:
             return False
         record_store_urls(data_dir, cells)
         self._supervisor.stop_children()
-        mark_stores(data_dir, cells)
-        delete_stores(data_dir, cells)
+        delete_stores(data_dir, cells, cells)
         identity.unmigrated_cells = {}
         self._adopt_cluster(cluster, self._plan)
         return True

@@ -23,7 +23,7 @@ from plas.deploy.data_directory import (
     read_json,
 )
 from plas.launcher.reload_status import find_launcher, request_sizes
-from plas.launcher.retired_stores import delete_stores, mark_stores, record_store_urls
+from plas.launcher.retired_stores import delete_stores, record_store_urls
 from plas.launcher.topology import split_by_weight, split_evenly
 from plas.protocol.routing import choose_shard_count
 from plas.protocol.slots import SlotMap
@@ -122,7 +122,6 @@ def resize_local_cluster(
         retired_cells = {cell for cell, size in enumerate(sizes) if not size.shard_count}
         processes = {cell: _find_store_processes(launcher, {cell}) for cell in retired_cells}
         record_store_urls(data_dir, retired_cells)
-        mark_stores(data_dir, {cell for cell in retired_cells if processes[cell]})
         logger.info("stopping the removed processes")
         _update_sizes(data_dir, lambda current: finish_cell_sizes(current, slot_map))
         _remove_stores(data_dir, processes)
@@ -192,4 +191,4 @@ def _remove_stores(data_dir: Path, processes: dict[int, list[psutil.Process]]) -
     _, running = psutil.wait_procs(list(chain(*processes.values())), STOP_TIMEOUT_S)
     if running:
         raise ConfigError(f"the stores of cells {sorted(cells)} have not stopped; resize again")
-    delete_stores(data_dir, cells)
+    delete_stores(data_dir, cells, {cell for cell in cells if processes[cell]})

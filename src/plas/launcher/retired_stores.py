@@ -2,7 +2,7 @@
 
 import logging
 import shutil
-from collections.abc import Iterator, Set
+from collections.abc import Set
 from pathlib import Path
 
 import uvloop
@@ -10,13 +10,11 @@ import uvloop
 from plas.deploy.data_directory import (
     CONFIG_FILE,
     POSTGRES_SUBDIRECTORY,
-    RETIRED_FILE,
     lock_cluster,
     read_json,
     write_json,
 )
 from plas.runtime.config import ConfigError, load_config
-from plas.runtime.files import write_atomically
 from plas.store.connect import POSTGRES_SCHEMES, derive_fleet_tag
 from plas.store.interface import StorePermanentError, StoreUnavailableError
 from plas.store.postgres.client import get_schema_name
@@ -43,16 +41,12 @@ def record_store_urls(data_dir: Path, cells: Set[int]) -> None:
         (data_dir / URLS_FILE).chmod(0o600)  # A URL can have a password.
 
 
-def mark_stores(data_dir: Path, running_cells: Set[int]) -> None:
-    """Let `delete_stores` follow the links of these cells, unless a disk is reused first."""
-    for directory, _ in _iterate_stores(data_dir, running_cells):
-        if directory.exists():
-            write_atomically(directory / RETIRED_FILE, b"", sync=True)
-
-
-def delete_stores(data_dir: Path, cells: Set[int]) -> None:
-    for directory, data_entries in _iterate_stores(data_dir, cells):
-        _delete_store(directory, data_entries)
+def delete_stores(data_dir: Path, cells: Set[int], stopped_cells: Set[int] = frozenset()) -> None:
+    """`stopped_cells` have run until now. The disks of the others can have been reused since."""
+    for cell in cells:
+        _delete_store(data_dir / f"store-{cell}", SQLITE_ENTRIES if cell in stopped_cells else [])
+        for path in data_dir.glob(f"store-{cell}-[0-9]"):
+            _delete_store(path, MEMBER_ENTRIES if cell in stopped_cells else [])
     for cell, url in _read_store_urls(data_dir).items():
         if cell in cells:
             fleet_tag = derive_fleet_tag(load_config(data_dir / CONFIG_FILE), cell)
@@ -60,25 +54,18 @@ def delete_stores(data_dir: Path, cells: Set[int]) -> None:
     (data_dir / URLS_FILE).unlink(missing_ok=True)
 
 
-def _iterate_stores(data_dir: Path, cells: Set[int]) -> Iterator[tuple[Path, list[str]]]:
-    """Yield each directory that a store of `cells` can have, with the entries that hold data."""
-    for cell in cells:
-        yield data_dir / f"store-{cell}", SQLITE_ENTRIES
-        yield from ((path, MEMBER_ENTRIES) for path in data_dir.glob(f"store-{cell}-[0-9]"))
-
-
 def _delete_store(directory: Path, data_entries: list[str]) -> None:
     """A link's target or a mount point can hold other files, so it loses only `data_entries`."""
     is_external = directory.is_symlink() or directory.is_mount()
-    if is_external and (directory / RETIRED_FILE).exists():
-        with lock_cluster(directory):  # A store that is starting can have reused the disk.
-            for path in (directory / name for name in (*data_entries, RETIRED_FILE)):
+    if is_external and not (data_entries and directory.exists()):
+        logger.warning("not deleting %s, which can have a retired store", directory.resolve())
+    elif is_external:
+        with lock_cluster(directory):  # A store that runs can have reused the disk.
+            for path in (directory / name for name in data_entries):
                 if path.is_dir():
                     shutil.rmtree(path)
                 else:
                     path.unlink(missing_ok=True)
-    elif is_external:
-        logger.warning("not deleting %s, which another store can have reused", directory.resolve())
     elif directory.exists():
         shutil.rmtree(directory)
     if directory.is_symlink():
