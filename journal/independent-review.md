@@ -118,6 +118,28 @@ A further model, which had written none of them, tested the relay of previews, t
 `303c2fa0` was right to change the scenario. In all four seeds, a reload fell within a backup, and `plas up` does give the configuration's models
 engines. But the same mismatch caused the third finding, which no simulation shows, because none restores with an earlier configuration.
 
+### After the last fixes
+
+A third model, which had written neither the product nor the check, repeated it on fresh seeds at a load average of 30 to 160.
+No run lost a result or gave a wrong answer, but two of the three failed the check.
+
+| Commit | Seed | Requests | Calls | Faults | Reports | Planted defects detected |
+|---|---|---|---|---|---|---|
+| cd30a46b | 2302 | 29,266 | 7,613 | 71 | None | 49 |
+| cd30a46b | 2301 | 35,554 | 8,122 | 56 | 9 of P3, and 1 of P4 | 49 |
+| 592514a0, with the rules of e9eb919d | 2303 | 46,743 | 13,654 | 96 | 18 of Rerun | 48 |
+
+| Report | Evidence | State |
+|---|---|---|
+| P3, seed 2301 | Each restored program lacked an attempt that ended after its cell's store had been killed. The backup began 23 s later, during that outage | The documented limit on restored calls. The rule had assumed a commit within 10 s. e9eb919d exempts such an outage too, which is **looser** |
+| P4, seed 2301 | A draining gateway of 0.4.0 answered 429 for a second model, 0.16 s into the upgrade | The rule now applies from the end of that stop. With both corrections, and that time added to the record, the run passes |
+| 16 of Rerun, seed 2303 | All were on 0.4.0, before the upgrade. In each, the "later" run began when a paused server resumed | Probably the first attempt, which that server logged late. The rule is unchanged |
+| 2 of Rerun, seed 2303 | A scheduler and its store's primary were cut off for 4.5 s during a resize. Two calls were then aborted, and ran again on the same healthy server | Probably an owner that returned before a takeover and gave up its attempts. Rerun allows that for an engine that was cut off, but the rule does not. **Not confirmed** |
+| The planted rerun of a final call, seed 2303 | It was not detected | Not traced |
+
+**Reproductions.** At cd30a46b, 174 of 181 runs of the scripts that reproduce earlier bugs passed, 56 of them adapted to the changelog's steps, such as `plas init`.
+The other seven show documented limits: nginx before a paused gateway, a rerun after a gateway's failure, a joined session, merged tool calls, a late context overflow, and two cases of unreported usage. Four slow scripts were not repeated.
+
 ## The native load
 
 It covers what `plas chaos` does not send. 200 workers run programs of seven kinds: sequences with
