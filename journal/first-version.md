@@ -85,3 +85,15 @@ Three alternating runs on an otherwise idle 32-core AMD EPYC virtual machine, wi
 saves the store's CPU and the disk's writes. Every version slowed after the first round. In its two slow runs 0.5.0 had 0.2 and 0.1 cores of steal time, against 0.03 and 0.04
 for 0.4.0, and its clients took a tenth more CPU too, so part of that gap is probably the machine's. It was not isolated.
 Against the first version, the p99 is a quarter to a half, the writes are a quarter, and a call takes 20 to 40% more CPU time.
+
+Four further alternating runs of 15 s compared 0.4.0 with 327d0d50. No run had steal time.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Added latency p50, ms | 19, 22, 16, 17 | 31, 21, 31, 20 |
+| Added latency p99, ms | 40, 49, 30, 37 | 50, 35, **1,267**, 34 |
+| Cluster CPU per call, µs | 964, 1,077, 976, 993 | 1,059, 898, 1,012, 887 |
+| Each scheduler's share of a core | 0.64, 0.74, 0.66, 0.67 | 0.80, 0.65, 0.79, 0.64 |
+
+The median is higher exactly in the runs whose schedulers near 0.8 of a core, which fits their wider spacing of commits at that load. The third run began
+its measurement with a backlog of 1.4 s, whose cause was not found.

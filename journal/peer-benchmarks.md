@@ -286,3 +286,8 @@ In the earlier runs at 0.50, plas completed 4 to 6% fewer calls than the peers b
 
 The manual no longer has the CPU time of an unstreamed call of 2,000 tokens, which was measured on 0.4.0: 694 µs in sglang-router, against 635 µs
 in the gateway and scheduler plus 269 µs in the store.
+
+The synthetic runs were repeated at 720410fe, under the same load. On 8 standalone engines plas scored 3.14, 2.95 and 2.65, where 0.4.0 had 3.13, 3.02 and 2.74.
+`measure_peak_failure.py` gave 3.01, 3.20 and 3.19, **worse than 0.4.0's 2.70, 2.88 and 2.76** on a quiet machine. The clients lagged by up to 0.8 s, and three quarters or more of the
+slow programs arrived in the two minutes with a takeover. In the simulation, the same faults give 2.44 to 2.46 on both versions. A live run of both side by side was not made,
+so the machine's load is only the probable cause.
