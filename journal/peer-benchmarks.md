@@ -289,5 +289,5 @@ in the gateway and scheduler plus 269 µs in the store.
 
 The synthetic runs were repeated at 720410fe, under the same load. On 8 standalone engines plas scored 3.14, 2.95 and 2.65, where 0.4.0 had 3.13, 3.02 and 2.74.
 `measure_peak_failure.py` gave 3.01, 3.20 and 3.19, **worse than 0.4.0's 2.70, 2.88 and 2.76** on a quiet machine. The clients lagged by up to 0.8 s, and three quarters or more of the
-slow programs arrived in the two minutes with a takeover. In the simulation, the same faults give 2.44 to 2.46 on both versions. A live run of both side by side was not made,
-so the machine's load is only the probable cause.
+slow programs arrived in the two minutes with a takeover. In the simulation, the same faults give 2.44 to 2.46 on both versions. Side by side with a period of 480 s, 0.5.0 scored 2.71, 2.83 and 2.86,
+and 0.4.0 2.67, 2.79 and 2.79, with takeovers of 0.9 to 1.1 s against 0.8 to 1.1 s. So the machine's load is the probable cause of most of the gap.

@@ -68,9 +68,9 @@ continues the programs, and reads in the engines' ledgers that only the open cal
 | Writer | Cells | Answers compared at each step | Open calls | Stores |
 |---|---|---|---|---|
 | 0.1.0, 0.2.0 | 2 | 1,216 each | 12 | SQLite; three members |
-| 0.3.0 | 6 | 2,816 | 24 | SQLite; three members, without backups and other starts |
+| 0.3.0 | 6 | 2,816 | 24 | SQLite; three members |
 | 0.4.0 | 6 | 2,848 | 24 | Three members; SQLite, with 2,040 answers and no killed starts; one PostgreSQL server, without backups and other starts |
-| All four in turn | 6 | 6,496 | 24 | SQLite |
+| All four in turn | 6 | 6,496 | 24 | SQLite; three members |
 
 The only differences were the documented ones: sequence numbers of programs with several models, and creation times and item IDs from before 0.4.0.
 A response of 0.1.0 has its first `id` again, which 0.4.0 had changed. The killed starts found
