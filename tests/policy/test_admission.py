@@ -7,6 +7,7 @@ from plas.protocol.settings import Limits, TenantSettings
 from tests.policy.policy_harness import (
     LONG_PROGRAM_US,
     TYPICAL_PROGRAM_US,
+    Fleet,
     PlasFleet,
     build_full_fleet,
 )
@@ -214,3 +215,10 @@ def test_overestimated_programs_do_not_delay_retries_on_a_lightly_loaded_fleet()
         fleet.serve_program(f"short{index}", "t", 1000)
     fleet.run_pass(305)
     assert get_reason(fleet, "t", is_retry=True) is None
+
+
+def test_policy_takes_over_from_a_baseline_without_measurements():
+    successor = Fleet("plas", 0)
+    successor.policy.restore_state(Fleet("fcfs", 1).policy.save_state(), 0.0)
+    successor.add_engine(0)
+    assert successor.get_engine_index(successor.submit_call("p", 100)) == 0

@@ -1,10 +1,14 @@
 """Placement on stock servers that load contexts from a shared store or from their own tier."""
 
+from unittest.mock import patch
+
 import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from plas.policy.deadlines import DeadlinePlacement
+from plas.policy.shares import TenantShares
 from plas.policy.store_model import find_tiers
 from plas.protocol.engines import EngineStatus, Finished
 from plas.protocol.segments import pack_segment
@@ -377,3 +381,18 @@ def test_retry_does_not_wait_for_its_context_on_the_engine_that_it_avoids(tiers)
     fleet.policy.enqueue_call(call, fleet.now)
     assert fleet.wait_for_binding(call) < 1
     assert fleet.bound_engines[call] is not engine
+
+
+def test_excess_call_that_regains_the_foreground_waits_in_its_own_queue():
+    """Its tenant still floods, but has no competitor any more."""
+    fleet = StoreFleet(1, LOCAL)
+    (parent,) = fleet.start_programs("p", 1, pause_s=60)
+    fleet.fill_engines("full")
+    with patch.object(TenantShares, "is_above_share", return_value=True):
+        call = fleet.submit_follow_up(parent)
+    fleet.add_engine(1)  # It has cache and a slot, and the call waits for its context instead.
+    fleet.policy._tenants.by_name["t"].is_flooding = True
+    with patch.object(DeadlinePlacement, "select_engine", return_value=None):
+        fleet.run_pass(fleet.now + 1)
+    assert call not in fleet.bound_engines
+    assert fleet.wait_for_binding(call) < THRESHOLD_S

@@ -225,7 +225,8 @@ class CallBinder:
                 # Its tenant is within its share again.
                 self._requeue_call(call, priority, now)
                 continue
-            if load is None and new_class is FOREGROUND and self._skip_call(call, priority, now):
+            is_foreground = priority_class is new_class is FOREGROUND
+            if load is None and is_foreground and self._skip_call(call, priority, now):
                 continue
             if load is None:
                 restriction = self._spare_placement.get_restriction(call, cached)

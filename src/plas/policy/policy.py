@@ -271,7 +271,8 @@ class PlasPolicy:
         return self._monitor.save_state()
 
     def restore_state(self, state: bytes, now: float) -> None:
-        self._monitor.restore_state(state, now)
+        if state:  # An owner with a baseline policy saves no measurements.
+            self._monitor.restore_state(state, now)
 
     def get_desired_engine_count(self) -> float:
         total_speed = self._promotions.costs.total_speed
