@@ -67,6 +67,23 @@ def test_responses_come_in_any_order_with_their_retry_delay(scripted, channel):
     assert (response.request_id, json.loads(response.body)["output"]["content"]) == (1, "done")
 
 
+@pytest.mark.parametrize("field", ["method", "target", "tenant"])
+def test_long_head_gets_431_and_the_connection_continues(scripted, channel, field):
+    request = Request(1, "GET", CALL, "", b"")
+    setattr(request, field, "/v1/programs/" + "%C3%A9" * 20_000)
+    send_bytes(channel, encode_frame([request, Request(2, "GET", CALL, "", b"")]))
+    assert [(item.request_id, item.status) for item in read_frame(channel)] == [(1, 431)]
+    scripted.owner.send_call(scripted.owner.receive(calls.GetCall))
+    assert [(item.request_id, item.status) for item in read_frame(channel)] == [(2, 200)]
+
+
+def test_heads_of_a_frame_share_a_limit(channel):
+    requests = [Request(index, "GET", "/" * 60_000, "", b"") for index in range(20)]
+    payload = msgspec.msgpack.encode(requests)
+    send_bytes(channel, len(payload).to_bytes(4) + payload)
+    assert [response.status for response in read_frame(channel)] == [404] * 17 + [431] * 3
+
+
 def test_empty_frame_is_answered(channel):
     send_bytes(channel, encode_frame([]))
     assert read_frame(channel) == []

@@ -92,12 +92,31 @@ def test_calls_become_durable_instead_of_filling_the_buffer(fleet):
     assert flags[:5] == [True] * 5 and sum(flags) <= 8
 
 
-def test_repeat_of_a_volatile_call_stays_in_the_buffer_that_rejects_requests(fleet):
+def test_resends_that_have_joined_volatile_calls_leave_the_buffer_to_further_resends(fleet):
+    capacity = fleet.gateway.owners.capacity
+    capacity.retained_bytes = other_bytes = 8 * BODY_BYTES
+    for _ in range(20):
+        fleet.send("POST", CHAT_PATH, BODY)
+        submit = fleet.owner.receive(calls.Submit)
+        assert not submit.is_volatile
+        admit_call(fleet.owner, submit)
+        fleet.owner.send(calls.PromptNeeded(submit.request_id))
+        supply = fleet.owner.receive(calls.SupplyPrompt)
+        assert json.loads(decompress_content(supply.content)) == MESSAGES
+        assert capacity.buffered_bytes == 0
+    assert other_bytes < capacity.retained_bytes < other_bytes + BODY_BYTES
+
+
+def test_repeat_beyond_the_retained_limit_stays_in_the_buffer_that_rejects_requests(fleet):
+    capacity = fleet.gateway.owners.capacity
+    capacity.retained_bytes = other_bytes = 16 * BODY_BYTES
     fleet.send("POST", CHAT_PATH, BODY, {"X-Call-Id": "c"})
     admit_call(fleet.owner, submit := fleet.owner.receive(calls.Submit))
     fleet.owner.send(calls.PromptNeeded(submit.request_id))
     fleet.owner.receive(calls.SupplyPrompt)
-    assert fleet.gateway.owners.capacity.buffered_bytes == BODY_BYTES
+    assert capacity.buffered_bytes > 0 and capacity.retained_bytes == other_bytes
+    fleet.owner.send_call(submit, text="done")
+    wait_until(lambda: (capacity.buffered_bytes, capacity.retained_bytes) == (0, other_bytes))
 
 
 def test_whole_prompt_of_a_call_that_became_durable_is_compressed(fleet):

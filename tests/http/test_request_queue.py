@@ -4,7 +4,6 @@ import asyncio
 import threading
 from contextlib import ExitStack
 from functools import partial
-from types import SimpleNamespace
 
 from plas.gateway.http.request_queue import (
     MAX_WAIT_S,
@@ -12,6 +11,7 @@ from plas.gateway.http.request_queue import (
     TRANSLATED_BYTES_PER_REQUEST,
     RequestQueue,
 )
+from plas.gateway.http.server import HttpLimits, HttpServer
 from plas.gateway.http.socket_exchange import SocketExchange
 from plas.protocol import calls
 from tests.gateway.scripted import ScriptedCluster
@@ -20,8 +20,8 @@ from tests.http.background import TIMEOUT_S
 
 def build_queue():
     started, rejected = [], []
-    server = SimpleNamespace(
-        tick=0, buffered_bytes=0, send_error=lambda _, error: rejected.append(error.status)
+    server = HttpServer(
+        started.append, HttpLimits(), lambda _, error: rejected.append(error.status)
     )
     return RequestQueue(server, started.append), server, started, rejected
 

@@ -85,14 +85,32 @@ def start_upload(stack, cluster, key, body_bytes):
     return client
 
 
-def test_unfinished_uploads_leave_memory_for_other_tenants(stack):
+def start_multiplexed_upload(stack, cluster, key, body_bytes):
+    client = stack.enter_context(socket.create_connection(("127.0.0.1", cluster.port), TIMEOUT_S))
+    headers = b"Connection: Upgrade\r\nUpgrade: plas-multiplex\r\nx-api-key: %b\r\n" % key
+    client.sendall(b"GET /v1/multiplex HTTP/1.1\r\n%b\r\n" % headers)
+    assert client.recv(4096).startswith(b"HTTP/1.1 101")
+    client.sendall(body_bytes.to_bytes(4) + bytes(body_bytes - 5))
+
+
+def start_pipelined_upload(stack, cluster, key, body_bytes):
+    client = stack.enter_context(socket.create_connection(("127.0.0.1", cluster.port), TIMEOUT_S))
+    headers = b"x-api-key: %b\r\n" % key
+    client.sendall(b"GET /v1/programs/p HTTP/1.1\r\n%b\r\n" % headers)
+    read = cluster.owner.receive(calls.GetProgram)
+    stack.callback(cluster.owner.send_error, read, "program_not_found")
+    client.sendall(build_request(CHAT_PATH.encode(), bytes(body_bytes - 1), headers))
+
+
+@pytest.mark.parametrize("start", [start_upload, start_multiplexed_upload, start_pipelined_upload])
+def test_unfinished_uploads_leave_memory_for_other_tenants(stack, start):
     auth = AuthSettings(api_keys={"key-a": "a", "key-b": "b"})
     cluster = ScriptedCluster(stack, auth=auth, gateway=GatewaySettings(buffered_bytes=1_000_000))
     with start_upload(stack, cluster, b"unknown", 100_000) as client:
         assert parse_error(read_until_closed(client)) == (401, "invalid_api_key")
     with ExitStack() as uploads:
         for count in range(1, 4):
-            start_upload(uploads, cluster, b"key-a", 200_000)
+            start(uploads, cluster, b"key-a", 200_000)
             wait_until(lambda n=count: cluster.gateway.server.buffered_bytes == n * 199_999)
         with start_upload(uploads, cluster, b"key-a", 200_000) as client:
             assert parse_error(read_until_closed(client)) == (503, "too_many_uploads")

@@ -41,12 +41,9 @@ class AdmissionWaits:
             wait[0].discard(operation)
             self._buffered_bytes -= wait[1]
 
-    def list_operations(self) -> list[Operation]:
-        return list(self._waits)
-
     def drain(self) -> None:
         self._is_draining = True
-        for operation in self.list_operations():
+        for operation in list(self._waits):
             self._end_wait(operation)
 
     def _end_wait(self, operation: Operation) -> None:

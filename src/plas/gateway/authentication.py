@@ -53,7 +53,7 @@ class Authenticator:
         is_ambient = b"origin" in exchange.headers and _split_authorization(exchange)[0] == b"basic"
         for digest in () if is_ambient else _hash_presented_keys(exchange):
             if digest in self._tenants:
-                exchange.tenant = self._tenants[digest]
+                exchange.tenant, exchange.key_digest = self._tenants[digest], digest
                 return exchange.tenant
         raise HttpError(
             401,
@@ -61,6 +61,11 @@ class Authenticator:
             "send a valid API key as `Authorization: Bearer KEY` or `x-api-key: KEY`",
             headers=b"WWW-Authenticate: Bearer\r\n",
         )
+
+    def is_revoked(self, exchange: Exchange) -> bool:
+        """Return whether earlier settings have given the request a tenant that these do not."""
+        has_tenant = self.is_enabled and bool(exchange.tenant)
+        return has_tenant and self._tenants.get(exchange.key_digest) != exchange.tenant
 
     def is_operator(self, exchange: Exchange) -> bool:
         """Return whether the request has an operator key, or no key of any kind is configured."""

@@ -7,6 +7,9 @@ from plas.gateway.pending import Operation, Usage
 from plas.protocol.slots import SlotMapCache
 from plas.runtime.config import GatewaySettings
 
+MAX_RETAINED_SHARE = 2.0
+"""Of `buffered_bytes`. New calls fill one share, and the calls of a failed gateway the other."""
+
 
 class Capacity:
     """An operation counts in the totals, and in the `Usage` of its cell, tenant and model."""
@@ -63,6 +66,20 @@ class Capacity:
         self._add_usage(cell_usage, tenant_usage, -request_count, -operation.buffered_bytes)
         if operation.buffered_bytes:
             operation.buffered_bytes, operation.resubmit = 0, None
+
+    def retain_joined_body(self, operation: Operation) -> None:
+        """Keep the body of a durable `Submit` that has joined a volatile call, which needs it.
+
+        The resends of other admitted calls need the budget in which it has counted so far.
+        """
+        self.release_buffer(operation)
+        size_bytes = operation.shrink_body(has_output=False)
+        if self.get_retained_share() < MAX_RETAINED_SHARE:
+            operation.retained_bytes = size_bytes
+            self.retained_bytes += size_bytes
+        else:
+            operation.buffered_bytes = size_bytes
+            self._add_usage(operation.queue.cell_usage, operation.tenant_usage, 0, size_bytes)
 
     def shrink_body(self, operation: Operation, has_output: bool) -> None:
         if operation.retained_bytes:

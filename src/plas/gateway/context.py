@@ -5,6 +5,7 @@ import logging
 import operator
 import ssl
 from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from typing import Any
 
 from msgspec.structs import replace
@@ -41,7 +42,8 @@ class Gateway:
         self.fleet_tag = hmac.digest(config.secret.encode(), tag_input, "sha256")[:8].hex()
         self.owners = Owners(config, cell)
         self.timers: TimerWheel[Callable[[], None]] = TimerWheel(operator.call)
-        self.router = Router(send_error)
+        self.router = Router(send_error, self._identify_tenant)
+        self.multiplexed_router = Router(identify_tenant=self._identify_tenant)
         self.server = HttpServer(self._handle_request, HttpLimits(), self._reject_request)
         self._completion_queue = RequestQueue(self.server, self.router.dispatch)
         self.owners.translate_prompt = self._completion_queue.translate_prompt
@@ -53,7 +55,7 @@ class Gateway:
         self.apply_config(config)
 
     def apply_config(self, config: ClusterConfig) -> None:
-        """Use the keys, limits and certificate of `config`. Open requests continue."""
+        """Use the keys, limits and certificate of `config`."""
         if config.tls is not None:
             self.tls_context = renew_server_context(config.tls, self.tls_context)
         unknown_tenants = config.tenants.keys() - config.auth.api_keys.values()
@@ -66,6 +68,7 @@ class Gateway:
             self.authenticator.is_enabled,
             config.get_min_compressed_bytes(),
             config.secret,
+            config.auth.allowed_media_hosts,
         )
         self.owners.apply_config(config)
         self.server.log_access = log_access if config.gateway.access_log else None
@@ -83,6 +86,20 @@ class Gateway:
             response_start_timeout_s=config.gateway.response_start_timeout_s,
         )
         self._apply_slot_map()
+        self._fail_revoked_requests()
+
+    def _fail_revoked_requests(self) -> None:
+        """End each open request of a removed key, unless it only awaits its own admitted call.
+
+        A poll could otherwise return later calls, and a submission follow its tenant's deletion.
+        """
+        is_revoked = self.authenticator.is_revoked
+        for operation in list(self.owners.cells.iterate_operations()):
+            exchange = operation.get_exchange()
+            if exchange is not None and not operation.is_admitted and is_revoked(exchange):
+                self.owners.fail(operation, _build_revocation_error())
+        for router in (self.router, self.multiplexed_router):
+            router.fail_tasks(is_revoked, _build_revocation_error())
 
     def _apply_slot_map(self) -> None:
         """An earlier limit can have admitted a call, whose repeat the server must read."""
@@ -96,6 +113,11 @@ class Gateway:
     def _identify_uploader(self, exchange: Exchange) -> str:
         """A client without a key must not occupy the memory that all tenants share."""
         return self.authenticator.identify_caller(exchange)[0]
+
+    def _identify_tenant(self, exchange: Exchange) -> None:
+        if self.authenticator.is_enabled:
+            with suppress(HttpError):  # The handler decides which keys its route accepts.
+                self.authenticator.get_tenant(exchange)
 
     def _handle_request(self, exchange: Exchange) -> None:
         if exchange.headers.get(_SHED_HEADER) == b"1" and self.is_degraded():
@@ -122,6 +144,10 @@ class Gateway:
     @property
     def cell(self) -> int:
         return self.owners.cells.own_cell
+
+
+def _build_revocation_error() -> HttpError:
+    return HttpError(401, "invalid_api_key", "the API key of this request was removed")
 
 
 def _names_call(exchange: Exchange) -> bool:

@@ -50,7 +50,7 @@ class LargeBodyPacer:
 
         For a body with too many values, call `on_rejection` instead, or raise `DenseBodyError`.
         """
-        self._gateway.authenticator.get_tenant(exchange)  # The router counts tasks by tenant.
+        self._gateway.authenticator.get_tenant(exchange)  # Before the work of counting.
         try:
             value_count = _count_values(self._gateway, exchange.body)
         except DenseBodyError as error:
@@ -88,11 +88,11 @@ class LargeBodyPacer:
 
     async def _call_later(self, delay_s: float, handler: Handler, exchange: Exchange) -> None:
         server, body_bytes = self._gateway.server, len(exchange.body)
-        server.buffered_bytes += body_bytes
+        server.add_buffered_bytes(exchange.uploader, body_bytes)
         try:
             await asyncio.sleep(delay_s)
         finally:
-            server.buffered_bytes -= body_bytes
+            server.add_buffered_bytes(exchange.uploader, -body_bytes)
         if coroutine := handler(exchange):
             await coroutine
 

@@ -14,6 +14,7 @@ from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
 from plas.gateway.http.connection import HttpConnection
 from plas.gateway.http.exchange import JSON, Exchange, HttpError, build_body_size_error, send_error
+from plas.gateway.http.request_parser import MAX_HEAD_BYTES
 from plas.gateway.http.router import Router
 from plas.gateway.http.socket_exchange import SocketExchange
 from plas.protocol.multiplex import (
@@ -21,6 +22,7 @@ from plas.protocol.multiplex import (
     CONNECTION_ID_HEADER,
     DEGRADED_NOTICE,
     FLEET_TAG_HEADER,
+    MAX_BATCH_BYTES,
     MAX_COMPRESSION_RATIO,
     MAX_FRAME_MESSAGE_COUNT,
     MAX_REQUEST_HEADER,
@@ -83,7 +85,10 @@ class Channel(asyncio.Protocol):
         headers: dict[bytes, bytes],
         connection: HttpConnection,
         is_degraded: Callable[[], bool],
+        uploader: str,
     ) -> None:
+        """Incomplete frames count in the share of the tenant `uploader`, unless it is empty."""
+        self._uploader = uploader
         self._is_degraded = is_degraded
         self.connection_id = _parse_connection_id(headers)
         self._sends_notices = NOTICES_HEADER.encode() in headers
@@ -104,7 +109,7 @@ class Channel(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._server.buffered_bytes -= len(self._buffer)
+        self._server.add_buffered_bytes(self._uploader, -len(self._buffer))
         while self._exchanges:
             self._server.abandon_exchange(self._exchanges.pop())
 
@@ -115,14 +120,14 @@ class Channel(asyncio.Protocol):
             return
         buffer = self._buffer
         buffer += data
-        self._server.buffered_bytes += len(data)
+        self._server.add_buffered_bytes(self._uploader, len(data))
         while len(buffer) >= 4:
             end = 4 + int.from_bytes(buffer[:4])
             if end > MAX_EXCESS_BYTES + self._server.limits.repeat_body_bytes:
                 self._abort(f"a frame of {end} bytes is over the limit")
                 return
             if len(buffer) < end:
-                if self._server.is_over_buffer_limit(len(buffer)):
+                if self._server.is_over_buffer_limit(len(buffer), self._uploader):
                     self._abort("incomplete requests exceed `gateway.buffered_bytes`")
                 elif self._sends_notices:
                     self._report_upload()
@@ -135,9 +140,8 @@ class Channel(asyncio.Protocol):
                 self._abort(f"invalid frame: {error}")
                 return
             del buffer[:end]
-            self._server.buffered_bytes -= end
-            for request in requests:
-                self._dispatch(request)
+            self._server.add_buffered_bytes(self._uploader, -end)
+            self._dispatch_frame(requests)
             if not requests:
                 self._flush()
             if (now := self._loop.time()) >= self._next_notice_at:
@@ -173,7 +177,23 @@ class Channel(asyncio.Protocol):
             self._loop.call_soon(self._flush)
         self._responses.append(response)
 
-    def _dispatch(self, request: Request) -> None:
+    def _dispatch_frame(self, requests: list[Request]) -> None:
+        """Decoding a target costs far more than its size, so heads have the limit of HTTP."""
+        remaining_length = MAX_BATCH_BYTES
+        for request in requests:
+            head_length = len(request.method) + len(request.target) + len(request.tenant)
+            if head_length <= min(MAX_HEAD_BYTES, remaining_length):
+                remaining_length -= head_length
+                self._dispatch(request)
+                continue
+            message = (
+                f"the method, target and tenant exceed {MAX_HEAD_BYTES} characters in a request, "
+                f"or {MAX_BATCH_BYTES} in a frame"
+            )
+            exchange = self._open_exchange(Request(request.request_id, "", "", "", b""))
+            send_error(exchange, HttpError(431, "head_too_large", message))
+
+    def _open_exchange(self, request: Request) -> MultiplexedExchange:
         headers = self._headers
         if request.tenant:
             headers = headers | {b"x-tenant-id": request.tenant.encode()}
@@ -181,6 +201,10 @@ class Channel(asyncio.Protocol):
         exchange.channel = self
         exchange.message_id = request.request_id
         self._exchanges.add(exchange)
+        return exchange
+
+    def _dispatch(self, request: Request) -> None:
+        exchange = self._open_exchange(request)
         exchange.compressed_span, max_bytes = None, self._server.get_body_limit(exchange)
         try:
             if len(request.body) > max_bytes:
@@ -229,10 +253,11 @@ def _restore_body(exchange: MultiplexedExchange, span: CompressedSpan, max_bytes
 
 def open_channel(gateway: Gateway, router: Router, exchange: Exchange) -> None:
     """Upgrade the connection to a channel for the routes of `router`."""
-    gateway.authenticator.get_tenant(exchange)
+    tenant = gateway.authenticator.get_tenant(exchange)
+    uploader = tenant if gateway.authenticator.is_enabled else ""
     assert isinstance(exchange, SocketExchange)
     assert exchange.connection is not None
-    channel = Channel(router, exchange.headers, exchange.connection, gateway.is_degraded)
+    channel = Channel(router, exchange.headers, exchange.connection, gateway.is_degraded, uploader)
     # The other half of the excess is for the frame's own bytes, and for a reload.
     max_request_bytes = gateway.server.limits.repeat_body_bytes + MAX_EXCESS_BYTES // 2
     header_lines = (

@@ -69,6 +69,9 @@ class NativeOperation(Operation):
             error = HttpError(410, "program_deleted", describe_expired_call(self.expiring_call_id))
         send_error(self._exchange, error)
 
+    def get_exchange(self) -> Exchange:
+        return self._exchange
+
 
 class NativeApi:
     def __init__(self, gateway: Gateway, pacer: LargeBodyPacer) -> None:

@@ -75,11 +75,6 @@ class Owners:
     def apply_config(self, config: ClusterConfig) -> None:
         self._config = self.cells.config = config
         self.settings = self.capacity.settings = config.gateway
-        # Otherwise a program could be admitted minutes after the deletion of its tenant.
-        tenants = set(config.auth.api_keys.values())
-        for operation in self._admission_waits.list_operations() if tenants else ():
-            if type(request := operation.request) is Submit and request.tenant not in tenants:
-                self.fail(operation, HttpError(401, "invalid_api_key", "the API key was removed"))
 
     def locate(self, request: Request) -> int:
         """Set `request.shard` and return the cell."""
@@ -408,7 +403,9 @@ class Owners:
             )
             operation.resubmit, operation.is_admitted = None, True
             operation.retry_key = request.retry_key
-            if operation.retained_bytes or not reply.is_volatile:
+            if reply.is_volatile and not operation.retained_bytes:
+                self.capacity.retain_joined_body(operation)
+            else:
                 self.capacity.release_buffer(operation)
         has_choice = len(self.slot_maps.current.model_table.models) > 1
         if has_choice and operation.model_usage is None:

@@ -7,7 +7,7 @@ from collections.abc import Callable
 import msgspec
 
 from plas.gateway.abandonments import RecentAbandonments
-from plas.gateway.http.exchange import HttpError
+from plas.gateway.http.exchange import Exchange, HttpError
 from plas.protocol import calls
 from plas.protocol.calls import AnyReply, Request
 from plas.protocol.rpc import Connection
@@ -76,6 +76,10 @@ class Operation(ABC):
 
     @abstractmethod
     def handle_error(self, error: HttpError) -> None: ...
+
+    def get_exchange(self) -> Exchange | None:
+        """Return the request that this operation answers, or None if a task awaits it."""
+        return None
 
     def has_started_response(self) -> bool:
         return False

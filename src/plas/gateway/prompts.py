@@ -16,6 +16,7 @@ from plas.gateway.errors import build_request_error, decode_json
 from plas.gateway.hashing import CHECKSUM_BYTES, KEY_BYTES, EncodedMessage, KeyedHash
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.lenient_messages import LenientMessage
+from plas.gateway.media_urls import MediaUrlValidator
 from plas.gateway.sampling import (
     JsonObject,
     Parameters,
@@ -127,9 +128,16 @@ class _ToolNames(msgspec.Struct, gc=False):
 
 class PromptEncoder:
     def __init__(
-        self, limits: Limits, is_private: bool, min_compressed_bytes: int, secret: str = ""
+        self,
+        limits: Limits,
+        is_private: bool,
+        min_compressed_bytes: int,
+        secret: str = "",
+        allowed_media_hosts: Sequence[str] = (),
     ) -> None:
-        """With `is_private`, no two tenants' prompts have a common prefix."""
+        """With `is_private`, no two tenants' prompts have a common prefix, and a media URL must
+        have one of `allowed_media_hosts`."""
+        self._media_validator = MediaUrlValidator(allowed_media_hosts) if is_private else None
         self.hash = KeyedHash(secret)
         self._default_max_tokens = limits.default_max_tokens or limits.context_tokens
         self._context_tokens = limits.context_tokens
@@ -142,6 +150,24 @@ class PromptEncoder:
     ) -> Submit:
         """If `is_incremental`, replace the messages before the last assistant message by a key."""
         messages = _decode_new_messages(call, is_incremental)
+        if self._media_validator is not None:
+            self._media_validator.check_call(messages, call.extensions)
+        return self._encode_call(tenant, program_id, call_id, call, messages, is_incremental)
+
+    def hash_call(self, tenant: str, call: CallInput, is_incremental: bool) -> Submit:
+        """Return a `Submit` only for its hashes. Other settings can have admitted its media."""
+        messages = _decode_new_messages(call, is_incremental)
+        return self._encode_call(tenant, "", "", call, messages, is_incremental)
+
+    def _encode_call(
+        self,
+        tenant: str,
+        program_id: str,
+        call_id: str,
+        call: CallInput,
+        messages: list[ChatMessage],
+        is_incremental: bool,
+    ) -> Submit:
         keys = call.keys or self._compute_keys(call, len(call.messages) - len(messages))
         submit = self._build_request(tenant, program_id, call_id, call, keys)
         if call.parent is None:  # Otherwise the key covers only a part of the prompt.

@@ -21,7 +21,6 @@ from plas.gateway.compatible.errors import send_api_error
 from plas.gateway.context import HEALTH_PATH, Gateway
 from plas.gateway.errors import build_unavailable_error
 from plas.gateway.http.exchange import Exchange, HttpError
-from plas.gateway.http.router import Router
 from plas.gateway.http.stalls import StallDetector
 from plas.gateway.identifiers import CHAT_PATH, MESSAGES_PATH, RESPONSES_PATH, TEXT_PATH
 from plas.gateway.large_bodies import LargeBodyPacer
@@ -50,7 +49,7 @@ def build_gateway(config: ClusterConfig, cell: int) -> Gateway:
     pacer = LargeBodyPacer(gateway)
     native_api = NativeApi(gateway, pacer)
     native_api.add_routes(gateway.router)
-    multiplexed_router = Router()
+    multiplexed_router = gateway.multiplexed_router
     native_api.add_routes(multiplexed_router)
     gateway.router.add("GET", MULTIPLEX_PATH, partial(open_channel, gateway, multiplexed_router))
     for path, api in (

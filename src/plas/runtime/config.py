@@ -20,6 +20,7 @@ from plas.protocol.slots import CellEntry, SlotMap, build_initial_map
 BatchPause = Annotated[float, msgspec.Meta(ge=0, le=0.05)]
 ModelName = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
 _TENANT_PATTERN = re.compile(r"[^\x00-\x1f\x7f-\x9f]{1,256}")
+_MEDIA_HOST_PATTERN = re.compile(r"\*|[\w.-]+|[0-9a-fA-F]*:[0-9a-fA-F]*:[0-9a-fA-F:.]*", re.ASCII)
 KEY_HASH_PREFIX = "sha256:"
 
 
@@ -56,12 +57,20 @@ class AuthSettings(Settings, frozen=True):
     operator_keys: list[str] = []
     allowed_hosts: list[str] = []
     """Host names, beside loopback, that a request can name while authentication is off."""
+    allowed_media_hosts: list[str] = []
+    """While authentication is on, a media URL must have one of these hosts. `*` allows any."""
 
     def __post_init__(self) -> None:
         if compute_key_digest("") in {
             *map(compute_key_digest, [*self.api_keys, *self.operator_keys])
         }:
             raise ValueError("`auth` contains an empty key")
+        for host in self.allowed_media_hosts:
+            if not _MEDIA_HOST_PATTERN.fullmatch(host):
+                raise ValueError(
+                    "an entry of `auth.allowed_media_hosts` must be `*`, or a host name or IP "
+                    f"address without a scheme, port or wildcard, not {host[:100]!r}"
+                )
         tenants_by_digest: dict[bytes, str] = {}
         for key, tenant in self.api_keys.items():
             if tenants_by_digest.setdefault(compute_key_digest(key), tenant) != tenant:

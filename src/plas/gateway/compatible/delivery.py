@@ -126,6 +126,9 @@ class Completion(Operation):
     def shrink_body(self, has_output: bool) -> int:
         return self._body.shrink(has_output) if self._body else 0
 
+    def get_exchange(self) -> Exchange:
+        return self._exchange
+
     def has_started_response(self) -> bool:
         return self._exchange.status != 0
 

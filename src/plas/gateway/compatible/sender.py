@@ -116,7 +116,7 @@ class CompletionSender(CallSender):
 
     def compute_body_mac(self) -> Steps[bytes]:
         request = yield from self.translate(self.decode, self.body)
-        submit = self.gateway.prompts.build_submit(self.tenant, "", "", request.call, True)
+        submit = self.gateway.prompts.hash_call(self.tenant, request.call, True)
         return request.bind_body_mac(submit.body_mac, is_fork=bool(self.find_fork_root()))
 
     def read_parent_prompt(self, program_id: str) -> Steps[calls.Prompt | calls.Error]:

@@ -301,7 +301,7 @@ class HttpConnection(asyncio.Protocol):
             self.queued_exchanges.pop(0) if error is None else parser.take_exchange("")
         )
         exchange.connection = self
-        self.server.buffered_bytes -= len(exchange.body)
+        self.server.add_buffered_bytes(exchange.uploader, -len(exchange.body))
         if error is None:
             self.server.handler(exchange)
         else:
@@ -321,7 +321,8 @@ class HttpConnection(asyncio.Protocol):
     def _stop_parsing(self) -> None:
         if self._parser is not None:
             self._parser.close()
-        self.server.buffered_bytes -= sum(len(exchange.body) for exchange in self.queued_exchanges)
+        for exchange in self.queued_exchanges:
+            self.server.add_buffered_bytes(exchange.uploader, -len(exchange.body))
         self.queued_exchanges.clear()
         self._parser = self._input_error = None
         self.server.buffered_bytes -= len(self._input)

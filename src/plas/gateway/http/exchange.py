@@ -70,6 +70,7 @@ class Exchange(ABC):
         "body",
         "error_code",
         "headers",
+        "key_digest",
         "method",
         "model",
         "on_disconnect",
@@ -83,6 +84,7 @@ class Exchange(ABC):
         "tenant",
         "token_counts",
         "traceparent",
+        "uploader",
     )
 
     def __init__(self, method: str, target: str, headers: dict[bytes, bytes], body: bytes) -> None:
@@ -98,6 +100,10 @@ class Exchange(ABC):
         self.response_headers = b""
         """Header lines that the response gets beside those of its handler."""
         self.request_id = self.traceparent = self.tenant = self.error_code = self.model = ""
+        self.key_digest = b""
+        """That of the API key which has proven `tenant`."""
+        self.uploader = ""
+        """The tenant in whose share of the server's buffer `body` counts while it waits."""
         self.token_counts: tuple[int, ...] = ()
         """The call's prompt, cached and output tokens, as far as they are known."""
         self.status = 0

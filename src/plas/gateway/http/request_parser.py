@@ -75,7 +75,7 @@ class RequestParser:
         """Return what has arrived of the current request, and start the next one."""
         target = self._target.decode("utf-8", "replace")
         exchange = SocketExchange(method, target, self._headers, b"".join(self._body_chunks))
-        self._server.upload_bytes[self._tenant] -= self._body_bytes
+        exchange.uploader = self._tenant
         self._target, self._headers, self._tenant, self.is_reading_body = b"", {}, "", False
         self._body_chunks.clear()
         self._raw_headers.clear()
@@ -84,8 +84,7 @@ class RequestParser:
 
     def close(self) -> None:
         """Release the incomplete request, and break the reference cycle with the parser."""
-        self._server.buffered_bytes -= self._body_bytes
-        self._server.upload_bytes[self._tenant] -= self._body_bytes
+        self._server.add_buffered_bytes(self._tenant, -self._body_bytes)
         del self._parser
 
     def on_url(self, url: bytes) -> None:
@@ -111,8 +110,7 @@ class RequestParser:
             chunks.append(chunk)
         self._body_bytes += chunk_bytes
         self.missing_body_bytes -= chunk_bytes
-        self._server.buffered_bytes += chunk_bytes
-        self._server.upload_bytes[self._tenant] += chunk_bytes
+        self._server.add_buffered_bytes(self._tenant, chunk_bytes)
         self._check_body_size(self._body_bytes)
 
     def on_message_complete(self) -> None:

@@ -50,7 +50,7 @@ class RequestQueue:
             )
         else:
             self._arrivals[exchange] = server.tick, len(self._arrivals)
-            server.buffered_bytes += len(exchange.body)
+            server.add_buffered_bytes(exchange.uploader, len(exchange.body))
             exchange.on_disconnect = partial(self._remove_request, exchange)
 
     def _predict_wait_s(self) -> float:
@@ -78,5 +78,5 @@ class RequestQueue:
 
     def _remove_request(self, exchange: Exchange) -> None:
         del self._arrivals[exchange]
-        self._server.buffered_bytes -= len(exchange.body)
+        self._server.add_buffered_bytes(exchange.uploader, -len(exchange.body))
         exchange.on_disconnect = None

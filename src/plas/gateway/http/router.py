@@ -17,14 +17,20 @@ MAX_TASKS_PER_ROUTE = 4096
 
 
 class Router:
-    def __init__(self, send_error: ErrorSender = send_error) -> None:
+    def __init__(
+        self,
+        send_error: ErrorSender = send_error,
+        identify_tenant: Callable[[Exchange], None] = lambda _exchange: None,
+    ) -> None:
+        """`identify_tenant` sets `Exchange.tenant`, if there is one, before a task counts."""
         self._send_error = send_error
+        self._identify_tenant = identify_tenant
         self._routes: dict[str, list[tuple[re.Pattern[str], str, Handler]]] = {}
         self._static_routes: dict[tuple[str, str], tuple[str, Handler]] = {}
         """By method and path: the routes without a parameter, which need no pattern match."""
         self._static_paths: set[str] = set()
         """As in OpenAPI, no route with a parameter matches these."""
-        self._tasks: defaultdict[str, set[asyncio.Task[None]]] = defaultdict(set)
+        self._tasks: defaultdict[str, dict[asyncio.Task[None], Exchange]] = defaultdict(dict)
         """The running coroutines of each route."""
         self._tenant_task_counts: Counter[tuple[str, str]] = Counter()
         """By route and tenant."""
@@ -60,6 +66,8 @@ class Router:
 
     def start_task(self, exchange: Exchange, coroutine: Coroutine[Any, Any, None]) -> None:
         """Run `coroutine` until it ends or the client leaves. Its exception is the response."""
+        if not exchange.tenant:
+            self._identify_tenant(exchange)
         key = (exchange.route, exchange.tenant)
         if len(self._tasks[exchange.route]) + self._tenant_task_counts[key] >= MAX_TASKS_PER_ROUTE:
             coroutine.close()
@@ -67,10 +75,17 @@ class Router:
             self._send_error(exchange, HttpError(503, "gateway_overloaded", message, 1.0))
         else:
             task = asyncio.create_task(coroutine)
-            self._tasks[exchange.route].add(task)
+            self._tasks[exchange.route][task] = exchange
             self._tenant_task_counts[key] += 1
             task.add_done_callback(lambda _: self._finish_task(exchange, task, key))
             exchange.on_disconnect = task.cancel
+
+    def fail_tasks(self, predicate: Callable[[Exchange], bool], error: HttpError) -> None:
+        """Cancel the task of each request that matches `predicate`, and answer it with `error`."""
+        for tasks in list(self._tasks.values()):
+            for task, exchange in list(tasks.items()):
+                if predicate(exchange) and task.cancel():
+                    self._send_error(exchange, error)
 
     def _call_matching_handler(self, exchange: Exchange) -> Coroutine[Any, Any, None] | None:
         path = exchange.path
@@ -106,7 +121,7 @@ class Router:
         self._tenant_task_counts[key] -= 1
         if not self._tenant_task_counts[key]:
             del self._tenant_task_counts[key]
-        self._tasks[exchange.route].discard(task)
+        del self._tasks[exchange.route][task]
         if not task.cancelled() and (error := task.exception()) is not None:
             self._send_error(exchange, convert_exception(error, _describe_request(exchange)))
         exchange.release_request()

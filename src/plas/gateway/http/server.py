@@ -67,7 +67,7 @@ class HttpServer:
         """If set, the input of closed connections is dropped after a stall."""
         self.buffered_bytes = 0
         self.upload_bytes: Counter[str] = Counter()
-        """The size of each tenant's incomplete bodies."""
+        """The part of `buffered_bytes` that each tenant's bodies and frames take."""
         self.unsent_bytes = 0
         self.event_count = 0
         """Counts accepted connections and reads."""
@@ -87,6 +87,11 @@ class HttpServer:
     def get_body_limit(self, exchange: Exchange) -> int:
         limits = self.limits
         return max(limits.body_bytes, limits.repeat_body_bytes * self.can_be_repeat(exchange))
+
+    def add_buffered_bytes(self, tenant: str, byte_count: int) -> None:
+        """A negative `byte_count` releases memory. `tenant` is empty without an API key."""
+        self.buffered_bytes += byte_count
+        self.upload_bytes[tenant] += byte_count
 
     def is_over_buffer_limit(self, request_bytes: int, tenant: str = "") -> bool:
         """Small requests are always served, so that stalled uploads cannot block everybody.

@@ -136,7 +136,7 @@ def _has_last_message(call: CallHashes, follow_up: CallInput) -> bool:
 
 
 def _hash_call(sender: CallSender, call: CallInput) -> Submit:
-    return sender.gateway.prompts.build_submit(sender.tenant, "", "", call, call.parent is None)
+    return sender.gateway.prompts.hash_call(sender.tenant, call, call.parent is None)
 
 
 def _matches(call: CallHashes, submit: Submit) -> bool:
