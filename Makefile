@@ -59,7 +59,7 @@ lock:
 	scripts/install-tools.sh .tools
 	touch $@
 
-.tools/sglang/.installed: scripts/install-sglang.sh
+.tools/sglang/.installed: scripts/install-sglang.sh scripts/small_model.py
 	rm -rf .tools/sglang
 	scripts/install-sglang.sh .tools/sglang
 	touch $@

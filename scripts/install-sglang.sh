@@ -27,5 +27,4 @@ def __getattr__(name):
     return raise_error
 PYTHON
 
-HF_HOME="$1/huggingface" HF_HUB_DISABLE_TELEMETRY=1 "$1/bin/hf" download --quiet --local-dir "$1/model" \
-    --include "*.json" --include merges.txt --include model.safetensors HuggingFaceTB/SmolLM2-135M-Instruct
+HF_HUB_DISABLE_TELEMETRY=1 "$1/bin/python" "$(dirname "$0")/small_model.py" "$1/model"

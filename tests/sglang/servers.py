@@ -32,7 +32,7 @@ DEFAULT_ARGUMENTS = (
 )
 RANDOM_WEIGHT_ARGUMENTS = (
     "--load-format=dummy",
-    '--json-model-override-args={"num_hidden_layers": 1}',
+    '--json-model-override-args={"n_layer": 1}',
 )
 """Much faster, with random output. The tokenizer and the chat template stay those of the model."""
 
