@@ -42,8 +42,7 @@ def test_formats_equal_their_snapshot():
 
 
 def test_changes_since_the_previous_version_are_gated():
-    """Version 5 is the first with a snapshot, and is compared with itself."""
-    previous = read_snapshot(max(5, PROTOCOL_VERSION - 1))
+    previous = read_snapshot(PROTOCOL_VERSION - 1)
     current = read_snapshot(PROTOCOL_VERSION)
     assert (
         list(iterate_violations(previous.entries, current.entries, GATES, SOURCE_DIRECTORY)) == []

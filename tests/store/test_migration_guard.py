@@ -16,7 +16,7 @@ from plas.runtime.ports import PortReservations
 from plas.runtime.security import build_credentials
 from plas.scheduler.server import upgrade
 from plas.store.connect import create_store
-from plas.store.interface import SCHEMA_VERSION, StorePermanentError
+from plas.store.interface import MIN_SCHEMA_VERSION, StorePermanentError
 from plas.store.sqlite.server import DATABASE_FILE_NAME, serve_sqlite
 from tests.store.servers import HOST, WAIT_TIMEOUT_S, wait_until
 from tests.store.test_migrations import FIXTURE_LAYOUT
@@ -148,7 +148,7 @@ async def test_migration_waits_for_a_released_node_to_stop(cell, run_released_no
     assert (migration.done(), cell.read_schema_version()) == (False, 6)
     node.cancel()
     await asyncio.wait_for(migration, WAIT_TIMEOUT_S)
-    assert cell.read_schema_version() == SCHEMA_VERSION
+    assert cell.read_schema_version() == MIN_SCHEMA_VERSION
 
 
 @pytest.mark.parametrize("cell", ["postgres"], indirect=True)
@@ -178,7 +178,7 @@ async def test_stale_rows_and_current_nodes_do_not_delay_a_migration(cell, caplo
     peer = asyncio.create_task(serve_forever(cell.peer_address, build_credentials(cell.config, 0)))
     await cell.migrate_store()
     peer.cancel()
-    assert cell.read_schema_version() == SCHEMA_VERSION
+    assert cell.read_schema_version() == MIN_SCHEMA_VERSION
     assert "migration waits" not in caplog.text
 
 

@@ -70,7 +70,7 @@ async def test_postgres_migration_resumes_after_a_failure_of_any_step(
                     for number, script in list_migrations(*arguments)
                 ],
             )
-            await stores[0].open(FIXTURE_LAYOUT)
+            await stores[0].migrate(FIXTURE_LAYOUT, SCHEMA_VERSION)
         assert postgres.execute("SELECT schema_version FROM plas_cell_0.layout") == [(version - 1,)]
     await asyncio.gather(
         *(retry_until_available(lambda s=s: s.open(FIXTURE_LAYOUT)) for s in stores)

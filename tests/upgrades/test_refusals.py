@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from plas.protocol.versions import PROTOCOL_VERSION
+from plas.protocol.versions import PROTOCOL_VERSION, Versions
 from plas.store.interface import SCHEMA_VERSION
 from tests.acceptance.recorder import API_KEYS
 from tests.engine.helpers import wait_until
@@ -20,7 +20,7 @@ from tests.upgrades.fleet import CURRENT_RELEASE, OPERATOR_KEY, MixedFleet, buil
 from tests.upgrades.next_release import NEXT_SCHEMA_VERSION, NEXT_VERSION
 
 PROGRAM_COUNT = 12
-OLD_VERSION = f"protocol version {PROTOCOL_VERSION}"
+OLD_VERSION = Versions().describe_range()
 
 
 @pytest.fixture

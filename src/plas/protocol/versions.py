@@ -7,7 +7,7 @@ version* is the one that a fleet writes.
 import re
 from typing import NamedTuple
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 MIN_PROTOCOL_VERSION = 5
 """That of the previous release, if a fleet can be rolled from it to this one."""
 

@@ -1,0 +1,1 @@
+-- No table changes. The new version fences the schedulers of protocol 5.
