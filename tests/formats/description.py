@@ -37,8 +37,13 @@ OTHER_STRUCTS = (
     "scheduler.server.position_file.PositionRecord",
 )
 """The formats with named fields that no other format contains, except as opaque bytes."""
-LOCAL_MODULES = ("plas.gateway.http.connection", "plas.scheduler.state.trace_records")
-"""Their formats are the kernel's, or go only to a child process of the same release."""
+LOCAL_MODULES = (
+    "plas.gateway.http.connection",
+    "plas.gateway.legacy.translations",
+    "plas.scheduler.state.trace_records",
+)
+"""Their formats are the kernel's or go only to a child process of the same release, or their
+structs are never encoded by position."""
 
 
 def describe_formats() -> dict[str, str]:

@@ -8,10 +8,25 @@ from pathlib import Path
 
 DIRECTORY = Path(__file__).parent
 COMMAND = "python -m tests.formats"
-GATES: dict[str, str] = {}
+GATES = {
+    "gateway.ResponseId.09": "protocol/slots.py",
+    "protocol.Error.01|'root_outdated'": "protocol/slots.py",
+}
 """By the key of each addition since the previous protocol version, the file below `src/plas` that
 withholds it until finalization. A struct's key covers its fields. For a removal, that file is the
 one whose gate has ended the use in the previous version."""
+DROPPABLE_FIELDS = {
+    "protocol.Dispatch.24": "a host that lacks it does not check the model",
+    "protocol.Progress.13": "without it, a cancelled stream's prompt is estimated",
+    "protocol.Progress.14": "without it, a new stream can start at any report",
+    "protocol._ProgressBase": "it is sent only as part of `Progress`",
+    "protocol.SlotMap.14": "only a fleet that begins at version 6 sets it",
+    "protocol.Submit.41": "only a shard at fleet version 6 acts on it",
+    "scheduler.CallRecord.31": "without it, the prompt counts as retained",
+    "scheduler.CallSummary.20": "without it, the prompt counts as retained",
+}
+"""By key, why a new field needs no gate: the previous release drops it, and nothing is worse then
+than in that release."""
 GATE_PATTERN = re.compile(r"get_fleet_version\(|schema_version")
 
 
@@ -68,6 +83,8 @@ def iterate_violations(
             yield f"{key} needs a default, because the messages of one release lack it"
         elif key in new and parent and "|" not in key and "closed" in old[parent]:
             yield f"{key} is new, but the previous release rejects unknown fields of {parent}"
+        elif key in new and "|" not in key and key in DROPPABLE_FIELDS:
+            continue
         elif key not in gates:
             yield f"{key} has no gate; add one, and name its file in `GATES` of snapshots.py"
         elif not GATE_PATTERN.search((source_directory / gates[key]).read_text()):

@@ -39,6 +39,7 @@ async def initialize_fleet(config: ClusterConfig) -> list[int]:
             version=FIRST_MAP_VERSION,
             min_map_versions=min_map_versions,
             fleet_version=PROTOCOL_VERSION,
+            initial_fleet_version=PROTOCOL_VERSION,
         )
         # With recovery version 0, a node that remembers an earlier life of a store still stops it.
         await stores.release_stores(FIRST_MAP_VERSION, first_map, dict.fromkeys(cells, 0))

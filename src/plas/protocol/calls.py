@@ -57,6 +57,7 @@ ErrorCode = Literal[
     "too_many_pending_calls",
     "scheduler_overloaded",
     "shard_at_capacity",  # Too many programs have an open call. The client retries.
+    "root_outdated",  # The shard's fleet version exceeds `Submit.root_version`.
 ]
 
 
@@ -168,6 +169,11 @@ class Submit(Request):
     """The gateway's map version before it read the forwarding record that gave it `program_id`.
 
     A later recovery can have lost that record, so the request then starts no program."""
+    root_version: int = 0
+    """The gateway's fleet version, if another one would give the call ID another root.
+
+    A shard with an earlier version replies with a `Redirect`. One with a later version admits no
+    call, so no call is admitted under a former root after a lookup there."""
 
 
 class GetCall(Request):

@@ -95,6 +95,8 @@ class Dispatch(Command):
     """An earlier attempt of the program on this host and in this generation, or 0."""
     stream_routes: tuple[StreamRoute, ...] = ()
     """They are valid until the next `Stream` or the end of the generation."""
+    model: str = ""
+    """The `EngineSpec.model` that the call needs. Release 0.5.0 leaves it empty."""
 
 
 class Grant(Command):
@@ -227,7 +229,7 @@ class OutputDelta(msgspec.Struct, array_like=True, gc=False):
     """The ID and the name are set in each delta of a tool call whose `offset` is 0."""
 
 
-class Progress(Work):
+class _ProgressBase(Work):
     text_offset: int
     """Index of the first character of `text` in the whole output, resumed text included."""
     text: str
@@ -241,6 +243,15 @@ class Progress(Work):
     """Tokens of the output so far. None stands for the resumed tokens plus `decode_tokens`."""
     cached_tokens: int = 0
     """An estimate for the open request of a real server, which reports it only at the end."""
+
+
+class Progress(_ProgressBase, kw_only=True):
+    """Only keyword-only fields are encoded after `waited_s`, so each new field goes here."""
+
+    prompt_tokens: int | None = None
+    """A real server's own count, once a chunk has reported it."""
+    continues_deltas: bool = False
+    """Earlier reports have output that precedes `deltas`, so a new stream cannot start here."""
 
 
 RoutedPreview = tuple[int, int, int, int, str]

@@ -105,6 +105,8 @@ class SlotMap(Message):
     """The version that `plas recover` has last written. See `Submit.forwarded_version`."""
     fleet_version: int = 0
     """Set by `plas init` and `plas upgrade --finalize`. Read it with `get_fleet_version`."""
+    initial_fleet_version: int = 0
+    """The `fleet_version` that `plas init` has set, or 0 if the fleet began before version 6."""
 
     def get_fleet_version(self) -> int:
         """Return the protocol version whose formats the fleet writes.

@@ -52,11 +52,14 @@ class ResponseId(msgspec.Struct, gc=False, array_like=True):
     model_index: int = 0
     """Only releases 0.3.0 and 0.4.0 have set it. It selects among equal call IDs of a program."""
     has_input_tools: bool = False
-    """These two are omitted if unset, so that a resubmission gets an earlier release's ID."""
+    is_diverted: bool = False
+    """That of `Submit`, from fleet version 6 on. These three are omitted if unset, so that a
+    resubmission gets an earlier release's ID."""
 
     def encode(self) -> str:
-        end = None if self.has_input_tools else -1 if self.model_index else -2
-        fields = msgspec.structs.astuple(self)[:end]
+        fields = list(msgspec.structs.astuple(self))
+        while len(fields) > _MIN_FIELD_COUNT and not fields[-1]:
+            fields.pop()
         data = base64.urlsafe_b64encode(msgspec.msgpack.encode(fields))
         return RESPONSE_ID_PREFIX + data.decode().rstrip("=")
 
@@ -70,6 +73,7 @@ class ResponseId(msgspec.Struct, gc=False, array_like=True):
         return f"{kind}_{locator.encode().removeprefix(RESPONSE_ID_PREFIX)}_{index}"
 
 
+_MIN_FIELD_COUNT = ResponseId.__struct_fields__.index("model_index")
 _match_item_id = re.compile(r"(msg|rs|fc|ctc)_([A-Za-z0-9_-]+)_([0-9]{1,6})").fullmatch
 _id_decoder = msgspec.msgpack.Decoder(ResponseId)
 _messages_decoder = msgspec.json.Decoder(list[TranslatedMessage])

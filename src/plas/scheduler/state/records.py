@@ -92,6 +92,8 @@ class CallRecord(Record):
     """`model_name`, if servers list it beside `model`."""
     phase_times: PhaseTimes | None = None
     """A copy of `OpenCall.phase_times`, unless they are too short to matter."""
+    retains_prompt: bool = True
+    """That of `Submit`. It is true in every record before store schema 16."""
 
     def measure_parameters(self) -> int:
         """Return the size in bytes of the fields whose size the client chooses."""
@@ -252,6 +254,7 @@ class CallSummary(Record):
     model: str = ""
     request_hash: bytes | None = None
     variant: str = ""
+    retains_prompt: bool = True
 
 
 def get_client_id(call: CallRecord | CallSummary) -> str:
