@@ -226,7 +226,8 @@ def test_host_is_ready_only_with_a_working_server_of_the_fleets_model(fleet):
     fleet.start_host("host")
     address = fleet.allocate_address()
     fleet.readiness_urls["other"] = f"http://{address}/ready"
-    fleet.start_role("engine", "--server-model=other", f"--readiness-listen={address}")
+    options = ("--engines=1", "--server-model=other", f"--readiness-listen={address}")
+    fleet.start_role("engine", *options)
     wait_until(lambda: "is not enrolled" in fleet.read_log("host"))
     wait_until(lambda: "gets no calls" in fleet.read_log("scheduler"))
     assert (fleet.get_readiness("host"), fleet.get_readiness("other")) == (503, 503)

@@ -2,6 +2,8 @@
 
 import random
 
+from msgspec.structs import replace
+
 from plas.engine.host.group import EngineGroup
 from plas.engine.simulated.engine import SimulatedEngine
 from plas.protocol.engines import Dispatch, Drained, EngineSpec, Progress, Stream
@@ -78,3 +80,13 @@ def test_other_attempts_are_reported_once_per_progress_interval():
         if attempt_ids := owner.take_progress_ids(now):
             reported_ids[now] = attempt_ids
     assert reported_ids == {5: [1], 7: [2], 10: [1]}
+
+
+def test_delayed_dispatch_does_not_run_on_a_server_that_has_another_model():
+    owner, harness = Owner(), Harness()
+    owner.group.fail_engine(0, "stopped")
+    owner.group.add_engine(harness.engine, 0.0)
+    dispatch = replace(build_dispatch(0, 1), model="former")
+    owner.send_commands(0.0, dispatch, replace(dispatch, attempt_id=2, model=harness.info.model))
+    assert [work.attempt_id for work in harness.engine.get_work(0.0)] == [2]
+    assert {key: item.outcome for key, item in owner.group.results.items()} == {1: "aborted"}

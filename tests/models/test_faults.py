@@ -24,7 +24,8 @@ def start_process(fleet, *arguments, **options):
 
 def test_pause_of_the_only_host_keeps_the_model(fleet):
     fleet.start(names=["large"])
-    start_process(fleet, "engine", "--config", fleet.cluster.config_path, "--server-model=small")
+    options = ("--engines=1", "--server-model=small")
+    start_process(fleet, "engine", "--config", fleet.cluster.config_path, *options)
     wait_until(lambda: "gets no calls" in (fleet.data_dir / "logs/scheduler-0.log").read_text())
     signal_process(fleet.cluster, "engine", signal.SIGSTOP)
     try:
@@ -80,8 +81,8 @@ def test_cells_with_engines_of_different_models_agree_on_one(fleet, tmp_path):
     fleet.http = fleet.enter_context(
         httpx.Client(base_url=f"http://{addresses[4]}", timeout=TIMEOUT_S, trust_env=False)
     )
-    start_role("engine", 1, "--name", "small", "--server-model", "small")
-    start_role("engine", 0, "--name", "large", "--server-model", "large")
+    start_role("engine", 1, "--name", "small", "--engines=1", "--server-model", "small")
+    start_role("engine", 0, "--name", "large", "--engines=1", "--server-model", "large")
     wait_until(lambda: list_states() == ["serving"] * 2)
     [model] = fleet.list_models()
     assert {fleet.send_chat("large").json()["model"] for _ in range(30)} == {model}
@@ -102,3 +103,9 @@ def test_requests_that_wait_for_one_model_leave_gateway_capacity_to_another(flee
         finally:
             fleet.http.post(f"{path}/cancel")
     assert {poll.result().status_code for poll in polls} == {200, 503}
+
+
+def test_host_does_not_simulate_a_server_model_unless_told_to(tmp_path):
+    result = run_plas("engine", "--config", tmp_path / "fleet.toml", "--server-model=large")
+    assert result.returncode == 2
+    assert "--server-model requires --server-url" in result.stderr

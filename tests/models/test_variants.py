@@ -151,3 +151,30 @@ def test_long_prompt_for_an_adapter_runs_on_the_server_that_holds_it(fleet):
         response = post_chat(fleet, "sql", f"{index} " + "long " * 1000)
         assert response.json().get("model") == "sql", response.text
     assert post_chat(fleet, "sql", "long " * 2400).status_code == 400
+
+
+def test_first_stream_of_a_new_adapter_never_reaches_the_base_model(fleet):
+    (server,) = fleet.create_servers(1)
+    fleet.start()
+    names = [f"policy-v{step}" for step in range(6)]
+    for name in names:
+        server.adapters = [*server.adapters, {"id": name, "parent": "mock"}]
+        body = {"model": name, "messages": MESSAGES, "max_tokens": 2}
+        assert any(map(get_chunk_text, list(stream_chat(fleet.cluster.url, body, name))))
+    assert list_requested_models(server, "task") == names
+
+
+@pytest.mark.parametrize(("owner", "name"), [("vllm", "sql"), ("sglang", "mock:sql")])
+def test_adapter_that_its_first_request_loads_gets_that_request(fleet, owner, name):
+    def load_adapter(body):
+        if body["model"] == name:
+            server.adapters = [ADAPTER]
+        return body["model"] != "mock:broken"
+
+    (server,) = fleet.create_servers(1)
+    server.model["owned_by"], server.response_model, server.is_valid = owner, "mock", load_adapter
+    fleet.start()
+    assert post_chat(fleet, name).json()["model"] == name
+    assert post_chat(fleet, "gpt-4o").json()["model"] == "mock"
+    assert post_chat(fleet, "mock:broken").status_code == 400
+    assert list_requested_models(server, "task") == [name, "mock"]

@@ -33,7 +33,7 @@ def format_hash(key):
 def test_roles_follow_a_mounted_volume_and_report_an_invalid_file_once(fleet):
     fleet.write_volume(f"{AUTH_TABLE}[models.large]")
     fleet.start_cell()
-    fleet.start_role("engine", "--server-model=large")
+    fleet.start_role("engine", "--engines=1", "--server-model=large")
     body = {"model": "agent", "messages": [{"role": "user", "content": "task"}], "max_tokens": 2}
     wait_until(lambda: fleet.fetch_status()["engine_count"])
     fleet.write_volume(f"{ROTATED_TABLE}[models.large")

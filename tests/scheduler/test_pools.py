@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from plas.policy.interface import Rejection
 from plas.protocol import calls
@@ -253,3 +254,21 @@ def test_call_without_a_name_is_rejected_if_its_retired_model_has_no_successor(h
     harness.run_call("side", "haiku")
     harness.set_models(ModelEntry("large", (), False, True), SMALL, ModelEntry("new", (), False))
     assert harness.call("next", "").code == "model_not_found"
+
+
+@pytest.mark.parametrize("is_takeover", [False, True])
+def test_server_that_restarts_with_another_model_gets_only_calls_of_that_one(harness, is_takeover):
+    harness.call("c0", "large")
+    [dispatch] = harness.host.take_commands(Dispatch)
+    remaining = harness.add_host(model="large")
+    if is_takeover:
+        harness.fail_over()
+        remaining.attach()
+    harness.host.spec = replace(harness.host.spec, model="small")
+    harness.host.attach(build_finished(dispatch))
+    harness.advance(1.0, harness.host, remaining)
+    assert harness.get_call("c0").status == "completed"
+    for index in range(1, 4):
+        assert harness.run_call(f"c{index}", "large", parent=f"c{index - 1}") == "large"
+    usable_engines = harness.shard.pools.by_model["small"].engines.usable
+    assert harness.host.spec.name in [engine.spec.name for engine in usable_engines]

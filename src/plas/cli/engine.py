@@ -112,9 +112,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--engines",
         type=parse_positive_int,
-        default=1,
         metavar="N",
-        help="number of simulated engines (default: %(default)s)",
+        help="number of simulated engines, required to simulate a --server-model (default: 1)",
     )
     add_readiness_argument(parser, "the host serves")
     add_server_arguments(parser)
@@ -123,6 +122,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     source = build_discovery_source(arguments)
+    has_engines = arguments.server_url or source or arguments.engines or arguments.standalone
+    if arguments.server_model is not None and not has_engines:
+        raise ConfigError(
+            "--server-model requires --server-url, --server-dns or --server-selector; to answer "
+            f"for {arguments.server_model!r} with the random text of simulated engines, pass "
+            "--engines"
+        )
+    arguments.engines = arguments.engines or 1
     if arguments.standalone:
         if arguments.server_url or arguments.ledger_dir or arguments.readiness_listen:
             raise ConfigError(

@@ -193,9 +193,9 @@ async def send_probe(
     return None
 
 
-async def send_plain_probe(client: ServerClient, info: ServerInfo) -> Completion:
-    """Raises `ProbeRejectedError` or another `ServerError`."""
-    request = Request(Conversation([CANARY_MESSAGE]), 1)
+async def send_plain_probe(client: ServerClient, info: ServerInfo, model: str = "") -> Completion:
+    """`model` replaces `info.model`. Raises `ProbeRejectedError` or another `ServerError`."""
+    request = Request(Conversation([CANARY_MESSAGE], variant_model=model), 1)
     return await _complete_probe(client, encode_request(request, info, None))
 
 

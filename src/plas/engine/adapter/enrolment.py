@@ -26,13 +26,14 @@ from plas.engine.adapter.conversation import (
     build_conversation,
     extend_prompt,
 )
-from plas.engine.adapter.discovery import probe_cache_salt
+from plas.engine.adapter.discovery import ProbeRejectedError, probe_cache_salt
 from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.gauges import fetch_load
 from plas.engine.adapter.health import CircuitBreaker
 from plas.engine.adapter.kv_events import KvEvent
 from plas.engine.adapter.load_tracker import POLL_INTERVAL_S, LoadTracker
+from plas.engine.adapter.name_resolver import NameResolver
 from plas.engine.adapter.requests import Request, encode_request_pieces, find_repeated_prefill
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.slots import QUEUED_DELAY_S, REJECTED_DELAY_S
@@ -108,6 +109,7 @@ class Enrolment:
         self._breaker = CircuitBreaker(
             host, self.engine, client, info=info, model=model, stall_timeout_s=stall_timeout_s
         )
+        self._names = NameResolver(host, client, info, self._breaker)
         self._tasks: dict[int, asyncio.Task[None]] = {}
         self._poller = StreamPoller(self.engine)
         self._count_tasks: set[asyncio.Task[None]] = set()
@@ -139,6 +141,7 @@ class Enrolment:
             fault = check.result() if check.done() else ServerError("it has been removed")
             for task in (check, subscription, polling, salt_test, *self._count_tasks):
                 task.cancel()
+            self._names.cancel_lookups()
             reason = f"{SERVER_FAILURE_PREFIX}{fault}"
             self.engine.abandon_attempts(reason, self._host.clock.get_time())
             self._host.remove_engine(self.engine, reason)
@@ -229,13 +232,24 @@ class Enrolment:
             return base, _decode_prompt_parts(encoded_parts)
         return empty_prompt, (await self._host.fetch_prompt(dispatch)).parts
 
+    async def _resolve_variant(self, dispatch: Dispatch) -> None:
+        """Set `dispatch.variant` if the shard has not known it. Raises `ProbeRejectedError`."""
+        if dispatch.variant or (name := dispatch.model_name) in ("", self._info.model):
+            return
+        is_known = self._model.is_variant(self._info, name)
+        if is_known or await self._names.is_adapter(name, dispatch.is_streaming):
+            dispatch.variant = name
+
     async def _load_conversation(self, dispatch: Dispatch) -> None:
         attempt_id = dispatch.attempt_id
         if not dispatch.sampling.shares_cache:
             self._expects_isolation.set()
         base, parts = await self._receive_parts(dispatch)
-        if self._model.is_variant(self._info, dispatch.model_name):
-            dispatch.variant = dispatch.model_name
+        try:
+            await self._resolve_variant(dispatch)
+        except ProbeRejectedError as error:
+            self._end_attempt(attempt_id, "failed", f"the server rejected the model: {error}", 400)
+            return
         if self._reject_unlisted_variant(dispatch):
             return
         try:

@@ -363,6 +363,9 @@ class EngineGroup:
                 self._streaming_engines[command.attempt_id] = command.engine
             if engine is None:
                 self._end_without_engine(command, "aborted", "the engine has left")
+            elif command.model not in ("", engine.spec.model):
+                self._end_without_engine(command, "aborted", "the engine has another model")
+                return
             elif engine.spec.is_server:
                 self._prompts.open_program(self, command)
         elif isinstance(command, Stream) and command.attempt_id in self.dispatches:

@@ -184,6 +184,10 @@ class EngineHost:
         models = self._links.slot_maps.current.model_table.models
         return [model.name for model in models if model.name]
 
+    def accepts_any_model_name(self) -> bool:
+        models = self._links.slot_maps.current.model_table.models
+        return any(model.accepts_any_name and not model.is_retired for model in models)
+
     def update_engine(self, engine: Engine, update: Callable[[float], None]) -> None:
         """Call `update(now)`, which changes `engine`, and send the reports that result."""
         self._attachments.engines[engine.spec.engine].apply_update(update, self.clock.get_time())

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from operator import attrgetter
 
 from plas.protocol.calls import OUTPUT_LOST_CAUSE
 from plas.protocol.engines import (
@@ -37,6 +38,9 @@ from plas.scheduler.state.hosts import HostLink, HostLinks, awaits_host
 from plas.scheduler.state.retries import LOSS_OUTCOMES
 from plas.scheduler.state.streams import list_started_streams
 from plas.scheduler.state.usage import UsageTotals, compute_charge_us
+
+_get_identity = attrgetter("model", "is_server", "context_tokens", "cache_tokens")
+"""These fields of `EngineSpec` change only if a server restarts, which keeps its index."""
 
 
 class ReportHandler:
@@ -195,9 +199,10 @@ class ReportHandler:
         """Adopt what the host runs, and repeat whatever the last generation may have lost."""
         received_ids = {report.attempt_id for report in snapshot.attempts}
         self._hosts.reserve_attempt_ids(received_ids)
-        indexes = {spec.engine for spec in snapshot.specs}
-        for index in link.engines.keys() - indexes:
-            self._stop_using(link.engines.pop(index), now)
+        identities = {spec.engine: _get_identity(spec) for spec in snapshot.specs}
+        for index, known in list(link.engines.items()):
+            if identities.get(index) != _get_identity(known.spec):
+                self._stop_using(link.engines.pop(index), now)
         for spec in snapshot.specs:
             engine = link.engines.get(spec.engine)
             if engine is None or (engine.is_draining and spec.engine not in snapshot.draining):
@@ -222,14 +227,17 @@ class ReportHandler:
 
     def _adopt(self, link: HostLink, attempt: Attempt, now: float) -> None:
         record, call, pool = attempt.record, attempt.call, self._get_pool(attempt)
-        if attempt.engine is None and record.engine in link.engines:
+        engine = link.engines.get(record.engine)
+        # An attempt that has ended can have run on a former server with the same index.
+        is_replaced = engine is not None and pool.model not in ("", engine.spec.model)
+        if attempt.engine is None and engine is not None and not is_replaced:
             pool.counters.attempts_adopted += 1
-            attempt.engine = link.engines[record.engine]
-            attempt.engine.attempt_count += 1
-            if call is not None and attempt.engine.is_enrolled:
+            attempt.engine = engine
+            engine.attempt_count += 1
+            if call is not None and engine.is_enrolled:
                 attempt.scheduled_call = call
-                pool.policy.adopt_call(call, attempt.engine, now)
-        if call is None:
+                pool.policy.adopt_call(call, engine, now)
+        if call is None or is_replaced:
             self._hosts.add_command(link, Abort(record.engine, record.attempt_id))
         elif call.is_streaming:
             pool.attempts.start_streaming(call)
