@@ -8,6 +8,8 @@ from hypothesis import strategies as st
 
 from plas.engine.adapter.attempt import compute_call_service_us
 from plas.engine.adapter.chunks import Choice, Chunk, Delta, FunctionDelta, ToolCallDelta, Usage
+from plas.engine.adapter.gauges import ServerLoad
+from plas.engine.adapter.load_tracker import LoadTracker
 from plas.engine.adapter.moves import PREEMPTION_DELAY_S
 from plas.engine.adapter.slots import QUEUED_DELAY_S
 from plas.engine.adapter.timeouts import QUEUE_TIMEOUT_S, TOKEN_TIMEOUT_S, has_silent_decode
@@ -306,9 +308,12 @@ def test_slot_count_is_measured_from_the_requests_that_get_tokens():
     harness = Harness(max_num_seqs=None)
     for attempt_id in range(6):
         harness.dispatch_call(attempt_id)
-    for _ in range(int(QUEUE_TIMEOUT_S) + 2):
+    tracker = LoadTracker(harness.engine.requests)
+    for second in range(int(QUEUE_TIMEOUT_S) + 2):
         for attempt_id in range(4):
             harness.generate_tokens(attempt_id, 100)
+        load = ServerLoad(4, len(harness.open_requests) - 4, 400 * second)
+        tracker.record_load(load, harness.now)
         harness.advance_time(1.0)
     assert list(harness.open_requests) == [0, 1, 2, 3]
     assert [result.outcome for result in harness.list_reports(Finished)] == ["aborted"] * 2
@@ -316,10 +321,6 @@ def test_slot_count_is_measured_from_the_requests_that_get_tokens():
     assert specs[-1].max_num_seqs == 4
 
     harness.advance_time(QUEUED_DELAY_S)
-    harness.complete_request(3)
-    harness.dispatch_call(6)
-    harness.generate_tokens(6, 1)
-    harness.advance_time(1.0)
     assert harness.engine.spec.max_num_seqs == 5
 
 

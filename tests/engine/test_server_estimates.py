@@ -20,12 +20,12 @@ def test_slots_recover_within_twice_the_delay_and_only_up_to_their_limit():
     slots.decrease(1, REJECTED_DELAY_S, 0.0)
     counts = []
     for tick in range(300):
-        slots.increase(slots.count, tick * REJECTED_DELAY_S / 100, is_observed=False)
+        slots.recover(0, tick * REJECTED_DELAY_S / 100)
         counts.append(slots.count)
     assert (counts[99], counts[100], counts[149], counts[-1]) == (1, 2, 2, 128)
-    slots.increase(127, QUEUED_DELAY_S, is_observed=True)
+    slots.increase(127, QUEUED_DELAY_S)
     assert slots.count == 128
-    slots.increase(128, QUEUED_DELAY_S, is_observed=True)
+    slots.increase(128, QUEUED_DELAY_S)
     assert slots.count == 160
 
 

@@ -49,6 +49,8 @@ class VirtualServer(Simulation):
         self.canary_times, self.request_times = [], []
         self.responses = []
         """A future for each request of a call, which takes a `Chunk` or an exception."""
+        self.decoding_indexes = set()
+        """The `responses` that stream a token every `TICK_S`. Add them before their dispatch."""
         self.left_at = None
         self.prompts = PromptCache(0)
         self.clock = SimpleNamespace(get_time=lambda: self.now, time_scale=1.0)
@@ -56,13 +58,16 @@ class VirtualServer(Simulation):
         self._process = Process(self, "host").start(self._serve())
         self.run_for(TICK_S)
 
-    def dispatch_call(self, attempt_id, text="task", max_tokens=50_000, is_streaming=False):
+    def dispatch_call(
+        self, attempt_id, text="task", max_tokens=50_000, is_streaming=False, **fields
+    ):
         parts = [PromptPart(json.dumps([{"role": "user", "content": text}]).encode(), None)]
         dispatch = build_dispatch(
             attempt_id,
             sampling=Sampling(max_tokens),
             is_streaming=is_streaming,
             prompt_parts=msgspec.msgpack.encode(parts),
+            **fields,
         )
         self._process.call_later(0.0, self.engine.handle_command, dispatch, self.now)
         self.run_for(TICK_S)
@@ -84,6 +89,9 @@ class VirtualServer(Simulation):
 
     def remove_engine(self, *_arguments):
         self.left_at = self.now
+
+    def accepts_any_model_name(self):
+        return True
 
     def apply_suspicion(self, _engine):
         pass
@@ -108,6 +116,10 @@ class VirtualServer(Simulation):
         if body.get("max_tokens") != CANARY_TOKENS:
             self.request_times.append(self.now)
             self.responses.append(response := asyncio.Future())
+            is_decoding = len(self.responses) - 1 in self.decoding_indexes
+            while is_decoding and not response.done():
+                on_chunk(Chunk([Choice(Delta("word "))]))
+                await asyncio.sleep(TICK_S)
             on_chunk(await response)
             return
         assert body.get("priority", 0) == self.info.priority_sign * CANARY_RANK

@@ -27,10 +27,10 @@ from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.status import StatusReporter
 from plas.engine.adapter.timeouts import (
     TOKEN_TIMEOUT_S,
-    detect_queued_requests,
     get_queue_timeout_s,
     list_silent_requests,
     list_unconfirmed_requests,
+    take_queued_streams,
 )
 from plas.policy import batching
 from plas.protocol.engines import (
@@ -386,7 +386,8 @@ class ServerEngine:
 
     def _review_timeouts(self, now: float) -> None:
         requests = self.requests
-        for request in detect_queued_requests(requests, now):
+        requests.slots.recover(len(requests.by_attempt), now)
+        for request in take_queued_streams(requests, now):
             self._finish_attempt(request.attempt, "aborted", SERVER_QUEUE_CAUSE, now)
         for request in list_silent_requests(requests, now):
             reason = f"the server sent no token for {TOKEN_TIMEOUT_S:g} s"
@@ -403,7 +404,8 @@ class ServerEngine:
                 self._finish_attempt(attempt, "aborted", cause, now)
         if not self._attempts:
             requests.calibration.record_idleness(now)
-        has_timeouts = self._attempts or requests.calibration.get_confidence()
+        has_estimates = requests.calibration.get_confidence() or requests.slots.is_lowered()
+        has_timeouts = self._attempts or has_estimates
         interval_s = REVIEW_INTERVAL_S * self._time_scale
         self._next_review_at = now + interval_s if has_timeouts else math.inf
 

@@ -14,8 +14,11 @@ VLLM_METRIC_NAMES = (
     "vllm:num_requests_waiting",
     "vllm:generation_tokens_total",
 )
+VLLM_CACHE_USAGE = "vllm:kv_cache_usage_perc"
+VLLM_WAITING_BY_REASON = "vllm:num_requests_waiting_by_reason"
 
-_find_vllm_lines = re.compile(rf"\n(?:{'|'.join(VLLM_METRIC_NAMES)})[^\r\n]*".encode()).findall
+_VLLM_PREFIXES = "|".join((*VLLM_METRIC_NAMES, VLLM_CACHE_USAGE))
+_find_vllm_lines = re.compile(rf"\n(?:{_VLLM_PREFIXES})[^\r\n]*".encode()).findall
 
 
 class ServerLoad(msgspec.Struct, frozen=True):
@@ -24,7 +27,16 @@ class ServerLoad(msgspec.Struct, frozen=True):
     output_tokens: int
     """It rises by one per decoding request and step. llama.cpp counts only its current requests."""
     other_counts: tuple[int, ...] = ()
-    """Further counts that change only while the server works, as in a prefill."""
+    """Further counts that change only while the server works."""
+    deferred_count: int = 0
+    """The part of `waiting_count` that lacks no slot, but a grammar, an adapter or a context."""
+    prefill_tokens: int = 0
+    """It rises with each step of a prefill, except on vLLM."""
+    used_cache_ppm: int = 0
+    """The parts per million of vLLM's cache that its requests hold, which a prefill raises."""
+
+    def get_work_counts(self) -> tuple[int, ...]:
+        return self.output_tokens, self.prefill_tokens, self.used_cache_ppm, *self.other_counts
 
 
 class _SglangRank(msgspec.Struct):
@@ -70,12 +82,20 @@ async def fetch_load(client: ServerClient, kind: ServerKind, open_count: int) ->
 
 def _parse_vllm_metrics(body: bytes) -> ServerLoad:
     lines = b"".join(_find_vllm_lines(b"\n" + body)).decode()
-    totals: dict[str, int] = {}
+    totals: dict[str, float] = {}
     for family in text_string_to_metric_families(lines):
         for sample in family.samples:
-            totals[sample.name] = totals.get(sample.name, 0) + int(sample.value)
-    running_count, waiting_count, output_tokens = (totals[name] for name in VLLM_METRIC_NAMES)
-    return ServerLoad(running_count, waiting_count, output_tokens)
+            if sample.name != VLLM_WAITING_BY_REASON or sample.labels.get("reason") == "deferred":
+                totals[sample.name] = totals.get(sample.name, 0) + sample.value
+    running_count, waiting_count, output_tokens = (int(totals[name]) for name in VLLM_METRIC_NAMES)
+    used_cache_ppm = min(round(1e6 * totals.get(VLLM_CACHE_USAGE, 0)), 1 << 40)
+    return ServerLoad(
+        running_count,
+        waiting_count,
+        output_tokens,
+        deferred_count=int(totals.get(VLLM_WAITING_BY_REASON, 0)),
+        used_cache_ppm=max(used_cache_ppm, 0),
+    )
 
 
 def _parse_sglang_loads(body: bytes) -> ServerLoad | None:
@@ -85,10 +105,8 @@ def _parse_sglang_loads(body: bytes) -> ServerLoad | None:
         sum(rank.num_running_reqs for rank in ranks),
         sum(rank.num_waiting_reqs + rank.num_unreceived_reqs for rank in ranks),
         sum(int(rank.decode_moments[1]) for rank in ranks if rank.decode_moments),
-        (
-            sum(rank.total_prefill_uncached_tokens for rank in ranks),
-            sum(rank.num_used_tokens for rank in ranks),
-        ),
+        (sum(rank.num_used_tokens for rank in ranks),),
+        prefill_tokens=sum(rank.total_prefill_uncached_tokens for rank in ranks),
     )
 
 
@@ -101,5 +119,6 @@ def _parse_llama_slots(body: bytes, open_count: int) -> ServerLoad | None:
         len(busy_slots),
         max(0, open_count - len(slots)),
         sum(slot.count_output_tokens() for slot in busy_slots),
-        tuple(slot.id_task + slot.n_prompt_tokens_processed for slot in busy_slots),
+        tuple(slot.id_task for slot in busy_slots),
+        prefill_tokens=sum(slot.n_prompt_tokens_processed for slot in busy_slots),
     )

@@ -35,7 +35,12 @@ from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.shared_probe import SharedProbe
-from plas.engine.adapter.timeouts import has_silent_decode, is_stalled
+from plas.engine.adapter.timeouts import (
+    has_silent_decode,
+    has_unmeasured_prefill,
+    is_stalled,
+    list_late_streams,
+)
 from plas.engine.host.server import EngineHost
 from plas.protocol.settings import STARTED_STREAM_TIMEOUT_S
 
@@ -183,7 +188,8 @@ class CircuitBreaker:
             is_trusted = asyncio.get_running_loop().time() < self._trusted_until
             has_slot = self._requests.has_free_slot()
             timeout_s = SILENCE_TIMEOUT_S if has_slot else self._get_stall_timeout_s()
-            if not is_trusted and self._is_stalled(timeout_s):
+            can_be_queued = list_late_streams(self._requests) and self._can_send_canary()
+            if not is_trusted and (can_be_queued or self._is_stalled(timeout_s)):
                 return
             clock = self._host.clock
             listed_s = (clock.get_time() - self._listed_at) / clock.time_scale
@@ -206,6 +212,8 @@ class CircuitBreaker:
                 return True, None
             error = result.error
             is_working = requests.has_worked_since(started_at)
+            if error is None and requests.received_at > started_at:
+                requests.canary_queued_at = started_at
         else:
             error = await self._probe_model_list() or self._get_back_off_error()
             is_working = not self._is_stalled(SILENCE_TIMEOUT_S)
@@ -267,12 +275,13 @@ class CircuitBreaker:
     async def _is_work_visible(self, probe_error: ServerError | None, is_canary_sent: bool) -> bool:
         """Return whether a server that has shown no work would have shown any that it did."""
         requests = self._requests
-        if requests.reported_running_count:
+        is_prefilling = has_unmeasured_prefill(requests, self._host.clock.get_time())
+        if requests.reported_running_count and not is_prefilling:
             return True
         if probe_error is not None or not is_canary_sent:
             return probe_error is not None and probe_error.is_unanswered()
         has_reports = requests.reported_running_count == 0 or requests.block_stored_at > -math.inf
-        if has_reports or not self._can_be_full():
+        if (has_reports or not self._can_be_full()) and not is_prefilling:
             return True
         error = await self._probe_model_list()
         return error is not None and error.is_unanswered()

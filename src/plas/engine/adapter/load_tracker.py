@@ -14,6 +14,8 @@ from plas.engine.adapter.timeouts import QUEUE_TIMEOUT_S
 POLL_INTERVAL_S = 1.0
 CONFIRMATION_INTERVAL_S = 5.0
 """Model seconds between the polls that show that open requests are still running."""
+VLLM_BLOCK_TOKENS = 16
+"""A decoding request takes its cache space in blocks of this default size."""
 
 
 class _Sample(msgspec.Struct):
@@ -50,18 +52,21 @@ class LoadTracker:
         is_silent = now - requests.received_at >= self._half_interval_s
         is_due = is_silent or now - self._confirmed_at >= CONFIRMATION_INTERVAL_S
         is_untested = len(requests.by_attempt) > self._largest_batch or not requests.has_free_slot()
-        return bool((is_due and requests.by_attempt) or is_untested or self._queued)
+        oldest = next(iter(requests.prefilling.values()), None)
+        is_late = oldest is not None and now - oldest.sent_at >= 2 * self._half_interval_s
+        return bool((is_due and requests.by_attempt) or is_untested or is_late or self._queued)
 
     def record_load(self, load: ServerLoad | None, now: float) -> float | None:
         """Return the time of a step, if the latest reports measure one."""
         self._requests.reported_running_count = None if load is None else load.running_count
+        self._requests.queued_count = 0
         if load is None:
             self._queued.clear()
             return None
         previous, self._previous = self._previous, load
         sample = _Sample(now, self._requests.total_prefill_s, load)
         new_tokens = load.output_tokens - previous.output_tokens
-        has_worked = bool(new_tokens) or load.other_counts != previous.other_counts
+        has_worked = load.get_work_counts() != previous.get_work_counts()
         self._confirm_requests(load, has_worked and new_tokens >= 0, now)
         self._record_activity(load, has_worked, new_tokens, now)
         self._adjust_slots(sample)
@@ -73,24 +78,50 @@ class LoadTracker:
         if load.running_count > slots.full_count:
             slots.full_count = math.inf
         # A request also counts as waiting while the server loads its context.
-        if load.waiting_count <= sum(request.can_be_loading(now) for request in requests):
+        loading_count = sum(request.can_be_loading(now) for request in requests)
+        if (waiting_count := load.waiting_count - max(loading_count, load.deferred_count)) <= 0:
             queued.clear()
             self._largest_batch = max(self._largest_batch, load.running_count)
-            slots.increase(load.running_count, now, is_observed=True)
+            slots.increase(load.running_count, now)
             return
         queued.append(sample)
-        first = queued[0]
+        if len(queued) != queued.maxlen:
+            return
         # Requests also wait behind prefills, or in a server that hangs.
-        is_decoding = (
-            2 * (sample.total_prefill_s - first.total_prefill_s) < now - first.time
-            and load.output_tokens > first.load.output_tokens
-        )
+        has_output = load.output_tokens > queued[0].load.output_tokens
         batch_sizes = [item.load.running_count for item in queued]
-        is_growing = max(batch_sizes[-2:]) > max(batch_sizes[:-2], default=0)
-        if len(queued) == queued.maxlen and is_decoding and not is_growing:
+        is_growing = max(batch_sizes[-2:]) > max(batch_sizes[:-2])
+        if has_output and not (is_growing or self._is_prefilling()):
             self._largest_batch = max(batch_sizes)
             slots.decrease(self._largest_batch, QUEUED_DELAY_S, now)
-            slots.full_count = self._largest_batch
+            slots.full_count, self._requests.queued_count = self._largest_batch, waiting_count
+
+    def _is_prefilling(self) -> bool:
+        """Return whether prefills can explain the queue in all of the `_queued` samples."""
+        requests, (first, *_, last) = self._requests, self._queued
+        token_counts = [self._count_prefill_tokens(*pair) for pair in pairwise(self._queued)]
+        # A full server starts a prefill only after the end of a request.
+        if any(token_counts[-2:]) and requests.ended_at < first.time:
+            return True
+        prompt_tokens = max(
+            (item.prompt_tokens for item in requests.by_attempt.values()), default=0
+        )
+        token_count = min(sum(token_counts), len(token_counts) * requests.cache_tokens)
+        reported_s = requests.calibration.predict_prefill_s(prompt_tokens // 2, token_count)
+        predicted_s = last.total_prefill_s - first.total_prefill_s
+        oldest = next(iter(requests.prefilling.values()), None)
+        if oldest is not None and last.load.running_count > requests.count_decoding():
+            predicted_s += requests.predict_prefill_s(oldest) + oldest.miss_s
+        return 2 * max(reported_s, predicted_s) >= last.time - first.time
+
+    def _count_prefill_tokens(self, start: _Sample, end: _Sample) -> int:
+        """Return a lower bound for the interval. On vLLM, it is the growth beyond the outputs."""
+        before, after = start.load, end.load
+        new_ppm = after.used_cache_ppm - before.used_cache_ppm
+        decode_tokens = abs(after.output_tokens - before.output_tokens)
+        decode_tokens += VLLM_BLOCK_TOKENS * abs(after.running_count)
+        grown_tokens = new_ppm * self._requests.cache_tokens // 1_000_000 - decode_tokens
+        return max(after.prefill_tokens - before.prefill_tokens, grown_tokens, 0)
 
     def _confirm_requests(self, load: ServerLoad, has_worked: bool, now: float) -> None:
         """Attribute a deficit in the count to the requests that were new when it appeared."""

@@ -42,7 +42,9 @@ class OpenRequest(msgspec.Struct, eq=False, gc=False):
     loaded_at: float
     """The predicted end of its load, or `sent_at`."""
     miss_s: float
-    """How much later than predicted the first token comes if no tier has the context."""
+    """How much later than predicted the first token comes if no cache or tier has the context.
+
+    A chat template can change a history, and a server can evict a context at any time."""
     sent_at: float
     earlier_prefill_s: float
     """`OpenRequests.total_prefill_s` at `sent_at`."""
@@ -86,6 +88,7 @@ class OpenRequests:
         self.spare: dict[int, OpenRequest] = {}
         """The part of `by_attempt` in the batch and excess classes, promoted or not."""
         self.slots = SlotLimit(spec.max_num_seqs, info.max_num_seqs, time_scale)
+        self.cache_tokens = spec.cache_tokens
         self.cache = CacheModel(spec.cache_tokens)
         self.calibration = Calibration(spec, time_scale)
         self.received_at = -math.inf
@@ -94,6 +97,12 @@ class OpenRequests:
         """The time of the latest KV event that shows work."""
         self.canary_sent_at = -math.inf
         """When the latest canary that has got tokens was sent."""
+        self.canary_queued_at = -math.inf
+        """When the latest canary was sent that timed out while other requests got tokens."""
+        self.queued_count = 0
+        """The requests that the server's load reports show to be waiting because it is full."""
+        self.ended_at = -math.inf
+        """The latest end of a request."""
         self.busy_at = -math.inf
         """When the server's metrics last showed a running request, or omitted a canary."""
         self.polled_at = -math.inf
@@ -125,10 +134,8 @@ class OpenRequests:
         self.update_predictions(now)
         dispatch, ratio = attempt.dispatch, self.cache.token_ratio
         prompt_tokens, cached_tokens, pinned_tokens, lookup = self.cache.match_prompt(dispatch, now)
-        miss_s = 0.0
         if lookup is not None:
             self.cache.tiers.start_lookup(lookup)
-            miss_s = self.calibration.predict_prefill_s(lookup.start_tokens, lookup.loaded_tokens)
         request = OpenRequest(
             attempt=attempt,
             node=self.cache.pin_prompt(dispatch),
@@ -137,7 +144,7 @@ class OpenRequests:
             shared_tokens=round(max(cached_tokens, pinned_tokens) / ratio),
             lookup=lookup,
             loaded_at=now if lookup is None else lookup.loaded_at,
-            miss_s=miss_s,
+            miss_s=self.calibration.predict_prefill_s(0, cached_tokens),
             sent_at=now,
             earlier_prefill_s=self.total_prefill_s,
             is_first_prefill=not self.prefilling,
@@ -186,7 +193,6 @@ class OpenRequests:
             if request.first_step is None:
                 self._start_decoding(request)
             self._measure_delay(request, step_count, now)
-            self.slots.increase(self.count_decoding(), now, is_observed=False)
         load_s = self._record_usage(request, now)
         is_precise = abs(load_s) <= MAX_LOAD_SHARE * (now - request.sent_at)
         if request.is_opaque and is_precise and now >= self.calibration.next_sample_at:
@@ -265,6 +271,7 @@ class OpenRequests:
         self._context_tokens -= context_tokens
         self.cache.output_tokens -= request.output_tokens
         self.cache.unpin_prompt(dispatch, request.node, output_segment, now)
+        self.ended_at = now
         if self.by_attempt:
             self._concurrent_at = now
         else:
@@ -351,7 +358,7 @@ class OpenRequests:
         self._measure_delay(request, output_tokens + new_tokens // MAX_STEP_TOKENS, now)
         self._prefilled_at = request.prefill_started_at = request.first_token_at = now
         request.mark = calibration.build_mark(output_tokens, now)
-        self.slots.increase(self.count_decoding(), now, is_observed=True)
+        self.slots.increase(self.count_decoding(), now)
 
     def _measure_delay(self, request: OpenRequest, step_count: int, now: float) -> None:
         """Compare the time since a request with a lookup was sent with the work done since."""

@@ -1,7 +1,8 @@
 """How many requests a server runs at once, as a congestion window.
 
-Any sign that the server is full lowers the count to the requests that it runs. The count then
-rises whenever all slots are in use, first after a delay and then ever faster, until the next sign.
+Evidence that the server is full lowers the count to the requests that it runs. The count then
+returns to its initial value with time, first after a delay and then ever faster, until the next
+evidence. It exceeds that value only while the server is seen to run a request in every slot.
 """
 
 import math
@@ -29,10 +30,23 @@ class SlotLimit:
         self._delay_s = delay_s * self._time_scale
         self._next_increase_at = now + self._delay_s
 
-    def increase(self, running_count: int, now: float, *, is_observed: bool) -> None:
-        """A count that is not observed can include queued requests, and only undoes a decrease."""
-        limit = self.max_count if is_observed else self._initial_count
-        if self.count <= running_count and self.count < limit and now >= self._next_increase_at:
+    def is_lowered(self) -> bool:
+        return self.count < self._initial_count
+
+    def recover(self, open_count: int, now: float) -> None:
+        """Undo a part of a decrease when that is due, unless requests still wait in the server."""
+        if self.is_lowered() and open_count <= self.count:
+            self._raise_count(self._initial_count, now)
+            if not self.is_lowered():
+                self.full_count = math.inf
+
+    def increase(self, running_count: int, now: float) -> None:
+        """The server has been seen to run `running_count` requests."""
+        if self.count <= running_count:
+            self._raise_count(self.max_count, now)
+
+    def _raise_count(self, limit: float, now: float) -> None:
+        if self.count < limit and now >= self._next_increase_at:
             self.count = int(min(math.ceil(INCREASE_RATIO * self.count), limit))
             self._delay_s /= 2
             self._next_increase_at = now + self._delay_s

@@ -12,6 +12,9 @@ TOKEN_TIMEOUT_S = 600.0
 """Wall seconds for which one request of a healthy server can be without a token. A server's tool
 call parser can withhold a whole call."""
 TIMEOUT_GROWTH_RATIO = 4
+UNMEASURED_PREFILL_MARGIN = 1000.0
+MAX_UNMEASURED_SILENCE_S = 128.0
+"""Until a server is measured, its predictions are those for a GPU, although it can use a CPU."""
 
 
 def is_stalled(requests: OpenRequests, timeout_s: float, now: float) -> bool:
@@ -32,20 +35,49 @@ def has_silent_decode(requests: OpenRequests, now: float) -> bool:
     )
 
 
-def detect_queued_requests(requests: OpenRequests, now: float) -> list[OpenRequest]:
-    """Return the requests that the server queues while it runs others, and lower the slots."""
-    if not requests.prefilling or not requests.count_decoding():
+def has_unmeasured_prefill(requests: OpenRequests, now: float) -> bool:
+    """Return whether a prefill can explain the silence of a server of unknown speed."""
+    if requests.silence_started_at is None or requests.calibration.get_confidence():
+        return False
+    silence_s = now - requests.silence_started_at
+    return silence_s < MAX_UNMEASURED_SILENCE_S * requests.time_scale and any(
+        (request.is_opaque or request.first_step is None)
+        and silence_s < UNMEASURED_PREFILL_MARGIN * _bound_prefill_s(requests, request)
+        for request in requests.by_attempt.values()
+    )
+
+
+def list_late_streams(requests: OpenRequests) -> list[OpenRequest]:
+    """Return the streams that can be queued in a server without load reports.
+
+    Hidden reasoning or a media download delays a first token too, so a canary must decide.
+    """
+    if requests.reported_running_count is not None or not requests.count_decoding():
         return []
     # Only one prefill can be partly done.
-    partial_s = max(_bound_prefill_s(requests, item) for item in requests.prefilling.values())
-    queued = []
-    for request in requests.prefilling.values():
-        prefill_s = partial_s + requests.total_prefill_s - request.earlier_prefill_s
-        timeout_s = get_queue_timeout_s(requests, request.attempt) + PREFILL_MARGIN * prefill_s
-        if not request.is_opaque and requests.received_at - request.sent_at > timeout_s:
-            queued.append(request)
-    if queued:
-        requests.slots.decrease(requests.count_decoding(), QUEUED_DELAY_S, now)
+    prefilling = requests.prefilling.values()
+    partial_s = max((_bound_prefill_s(requests, item) for item in prefilling), default=0.0)
+    return [
+        request
+        for request in _list_unstarted_streams(requests)
+        if _measure_excess_wait_s(requests, request)
+        > PREFILL_MARGIN * (partial_s + requests.total_prefill_s - request.earlier_prefill_s)
+    ]
+
+
+def take_queued_streams(requests: OpenRequests, now: float) -> list[OpenRequest]:
+    """Return the streams that the load reports or a canary show to be waiting in a full server."""
+    streams = _list_unstarted_streams(requests)
+    if requests.queued_count:  # A count names no request, but a queue holds the latest ones.
+        latest = streams[-requests.queued_count :]
+        queued = [item for item in latest if _measure_excess_wait_s(requests, item) > 0]
+        requests.queued_count -= len(queued)
+        return queued
+    tested_at, requests.canary_queued_at = requests.canary_queued_at, -math.inf
+    if not streams or streams[0].sent_at > tested_at:
+        return []
+    if queued := [item for item in list_late_streams(requests) if item.sent_at <= tested_at]:
+        requests.slots.decrease(len(requests.by_attempt) - len(streams), QUEUED_DELAY_S, now)
     return queued
 
 
@@ -85,6 +117,20 @@ def list_unconfirmed_requests(requests: OpenRequests, now: float) -> list[OpenRe
 def get_queue_timeout_s(requests: OpenRequests, attempt: Attempt) -> float:
     """The timeout doubles with each attempt, which limits the moves between full servers."""
     return math.ldexp(QUEUE_TIMEOUT_S * requests.time_scale, min(attempt.dispatch.attempt - 1, 6))
+
+
+def _list_unstarted_streams(requests: OpenRequests) -> list[OpenRequest]:
+    """Return those without a token. A canary that got tokens has passed each earlier request."""
+    return [
+        request
+        for request in requests.prefilling.values()
+        if not request.is_opaque and request.sent_at >= requests.canary_sent_at
+    ]
+
+
+def _measure_excess_wait_s(requests: OpenRequests, request: OpenRequest) -> float:
+    waited_s = max(requests.received_at, requests.polled_at) - request.sent_at
+    return waited_s - get_queue_timeout_s(requests, request.attempt)
 
 
 def _bound_prefill_s(requests: OpenRequests, request: OpenRequest) -> float:
