@@ -5,8 +5,8 @@ import ssl
 from contextlib import asynccontextmanager
 from datetime import UTC, datetime, timedelta
 from ipaddress import ip_address
+from pathlib import Path
 from unittest.mock import Mock, patch
-from weakref import WeakSet
 
 import pytest
 from cryptography import x509
@@ -23,11 +23,6 @@ pytestmark = pytest.mark.anyio
 
 CURVE = ec.SECP256R1()
 HOST_NAMES = x509.SubjectAlternativeName([x509.IPAddress(ip_address("127.0.0.1"))])
-
-
-@pytest.fixture(autouse=True)
-def isolate_credentials(monkeypatch):
-    monkeypatch.setattr(security, "_all_credentials", WeakSet())
 
 
 def write_self_signed_certificate(path, key):
@@ -100,6 +95,27 @@ async def test_node_reaches_peers_before_and_after_their_renewal(tmp_path, has_n
     assert len(credentials.client_contexts) == 2
     _, stranger, _ = create_node(tmp_path / "other.pem", ec.generate_private_key(CURVE))
     assert not await can_connect(credentials, stranger)
+
+
+async def test_new_link_ignores_files_that_a_reload_has_rejected(tmp_path):
+    tls, _, peer = create_node(path := tmp_path / "node.pem", ec.generate_private_key(CURVE))
+    reload_node, accepted = install_reload_handler(tls), path.read_bytes()
+    path.write_text("invalid")
+    reload_node()
+    credentials = build_credentials(ClusterConfig([CellSettings()], tls=tls), 0)
+    assert await can_connect(credentials, peer)
+    assert await can_connect(credentials, credentials)
+    authorities = Path(security.get_authority_path(tls)).read_bytes()
+    assert x509.load_pem_x509_certificates(authorities) == x509.load_pem_x509_certificates(accepted)
+
+
+async def test_new_link_trusts_a_replaced_authority(tmp_path):
+    tls, _, peer = create_node(path := tmp_path / "node.pem", ec.generate_private_key(CURVE))
+    authority_path = Path(security.get_authority_path(tls))
+    write_self_signed_certificate(path, ec.generate_private_key(CURVE))
+    renew_credentials(tls)
+    assert await can_connect(build_credentials(ClusterConfig([CellSettings()], tls=tls), 0), peer)
+    assert len(x509.load_pem_x509_certificates(authority_path.read_bytes())) == 2
 
 
 @pytest.mark.parametrize("adds_authority_first", [False, True])

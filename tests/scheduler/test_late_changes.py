@@ -1,5 +1,9 @@
 """A change has no effect once another one has missed its program since its arrival."""
 
+import math
+import random
+from types import SimpleNamespace
+
 import pytest
 
 from plas.protocol import calls
@@ -32,6 +36,29 @@ def test_only_a_change_from_before_the_miss_is_rejected(harness, monkeypatch, ch
     assert harness.send(calls.GetProgram)[0].status == "active"
     assert harness.get_call("c0").status != "cancelled"
     assert not isinstance(harness.send(*change, arrived_at=harness.now - 1.5)[0], calls.Error)
+
+
+def test_misses_of_one_tenant_reject_no_change_of_another(harness, monkeypatch):
+    monkeypatch.setattr(late_changes, "MAX_MISS_COUNT", 2)
+    harness.submit("c0")
+    for index in range(5):
+        request = calls.DeleteProgram(-1 - index, 0, "other", f"p{index}")
+        harness.shard.handle_request(GATEWAY_PEER, request, harness.now)
+    assert harness.send(calls.DeleteProgram, arrived_at=harness.now - 1)[0].status == "deleted"
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_no_eviction_forgets_a_miss(monkeypatch, seed):
+    monkeypatch.setattr(late_changes, "MAX_MISS_COUNT", 3)
+    monkeypatch.setattr(late_changes, "MAX_TOTAL_MISS_COUNT", 8)
+    changes = late_changes.LateChanges(SimpleNamespace(uptime_s=0.0), None, 1.0, 0.0)
+    generator, missed_at = random.Random(seed), {}
+    for now in range(500):
+        key = build_program_key(f"t{generator.randrange(5)}", f"p{generator.randrange(8)}")
+        changes.record_miss(key, now, age_s := generator.randrange(10))
+        missed_at[key] = max(now - age_s, missed_at.get(key, -math.inf))
+        assert all(changes.get_miss_time(key) >= time for key, time in missed_at.items())
+        assert sum(len(item.missed_at) for item in changes._tenants.values()) <= 8
 
 
 def test_miss_of_another_program_rejects_nothing(harness):

@@ -396,6 +396,9 @@ def _attempt_change(description: str, apply_change: Callable[[], object]) -> str
     except (ConfigError, OSError) as error:
         logger.error("cannot %s: %s", description, error)
         return str(error)
+    except Exception as error:
+        logger.exception("cannot %s", description)
+        return repr(error)
     return None
 
 

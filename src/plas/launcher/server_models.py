@@ -4,6 +4,7 @@ import ssl
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from typing import Annotated
 
 import httpx
 import msgspec
@@ -14,7 +15,8 @@ MAX_CONCURRENT_PROBES = 64
 
 
 class _Model(msgspec.Struct):
-    id: str
+    id: Annotated[str, msgspec.Meta(pattern=r"^[^\x00]*\Z")]
+    """It can become an argument of an engine host."""
 
 
 class _ModelList(msgspec.Struct):
@@ -49,7 +51,13 @@ def fetch_server_models(urls: Sequence[str], api_key: str | None) -> dict[str, l
             response = client.get(f"{url.rstrip('/').removesuffix('/v1')}/v1/models")
             body = response.raise_for_status().content
             return [model.id for model in msgspec.json.decode(body, type=_ModelList).data]
-        except (httpx.HTTPError, httpx.InvalidURL, msgspec.DecodeError):
+        except (
+            httpx.HTTPError,
+            httpx.InvalidURL,
+            msgspec.DecodeError,
+            UnicodeError,
+            RecursionError,
+        ):
             return []  # The engine host reports the cause.
 
     if not urls:

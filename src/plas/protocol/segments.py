@@ -10,6 +10,8 @@ from collections.abc import Callable, Iterable
 from xxhash import xxh3_64_intdigest
 
 BYTES_PER_TOKEN = 4
+MAX_BYTES_PER_TOKEN = 16
+"""A long text is taken to have no more than this on average, whatever the tokenizer."""
 SEGMENT_BYTES = 12
 _SEGMENT = struct.Struct("<QI")
 _SHORT_PROMPT_READERS: dict[int, Callable[[bytes], Iterable[int]]] = {

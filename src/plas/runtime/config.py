@@ -1,6 +1,8 @@
 """The configuration file that every node of a fleet shares."""
 
+import math
 import re
+import tomllib
 from hashlib import sha256
 from pathlib import Path
 from typing import Annotated, TypeVar
@@ -271,9 +273,33 @@ SettingsT = TypeVar("SettingsT", bound=Settings)
 
 def load_settings(path: Path, settings_type: type[SettingsT]) -> SettingsT:
     try:
-        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=settings_type)
-    except (OSError, UnicodeError, msgspec.DecodeError) as error:
+        table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        _check_value(table, "")
+        return msgspec.convert(table, settings_type, str_keys=True)
+    except (OSError, ValueError, msgspec.ValidationError) as error:
         raise ConfigError(f"cannot load configuration file {path}: {error}") from error
+    except RecursionError:
+        raise ConfigError(f"cannot load configuration file {path}: it nests too deeply") from None
+
+
+def _check_value(value: object, table_name: str) -> None:
+    """Raise `ValueError` for a value that no message or command line can hold.
+
+    The error names only the top-level key, because a lower one can be an API key.
+    """
+    if isinstance(value, dict):
+        for key, item in value.items():
+            _check_value(key, table_name or key)
+            _check_value(item, table_name or key)
+    elif isinstance(value, list):
+        for item in value:
+            _check_value(item, table_name)
+    elif isinstance(value, str) and "\0" in value:
+        raise ValueError(f"a name or string in {table_name!r} contains a NUL character")
+    elif isinstance(value, int) and not -(1 << 63) <= value < 1 << 63:
+        raise ValueError(f"an integer in {table_name!r} exceeds 64 bits")
+    elif isinstance(value, float) and math.isnan(value):
+        raise ValueError(f"a number in {table_name!r} is `nan`")
 
 
 def load_config(path: Path) -> ClusterConfig:

@@ -134,7 +134,7 @@ def start_reloading(
         renew_credentials(tls)
         if expiry_task is not None:
             expiry_task.cancel()
-        expiry_task = loop.create_task(expire_authorities())
+        expiry_task = loop.create_task(expire_authorities(tls))
 
     def report_status(started_at: float, error: str | None) -> None:
         if path := os.environ.get(STATUS_FILE_VARIABLE):

@@ -1,15 +1,17 @@
 """Credentials of a node, and the rule for binding beyond loopback."""
 
 import asyncio
+import base64
 import ipaddress
 import logging
+import os
 import re
 import ssl
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
+from functools import cache
 from pathlib import Path
-from weakref import WeakSet
 
 from cryptography import x509
 
@@ -23,8 +25,30 @@ MAX_PROBE_FAILURES = 60
 
 logger = logging.getLogger(__name__)
 _PEM_CERTIFICATE = re.compile(rb"CERTIFICATE-----([^-]+)-----END")
-_all_credentials: WeakSet[Credentials] = WeakSet()
-"""Those of this process that use TLS, which its listeners and links keep while they run."""
+
+
+class _TlsState:
+    """What this process has last accepted of its TLS files. All its `Credentials` share it."""
+
+    def __init__(self, tls: TlsSettings) -> None:
+        self.server_tls, client_context = build_tls_contexts(tls)
+        authorities = _read_authorities(tls)
+        self.peer_addresses: set[str] = set()
+        self.client_contexts: dict[frozenset[bytes], ssl.SSLContext] = {}
+        self.authority_fd = os.memfd_create("authorities")
+        self.set_client_contexts({authorities: client_context})
+
+    def set_client_contexts(self, contexts: dict[frozenset[bytes], ssl.SSLContext]) -> None:
+        self.client_contexts.clear()
+        self.client_contexts.update(contexts)
+        with open(os.memfd_create("authorities"), "w") as file:
+            for authority in frozenset[bytes]().union(*contexts):
+                file.write(ssl.DER_cert_to_PEM_cert(base64.b64decode(authority)))
+            file.flush()
+            os.dup2(file.fileno(), self.authority_fd, inheritable=False)
+
+
+_get_tls_state = cache(_TlsState)
 
 
 def is_loopback(host: str) -> bool:
@@ -119,10 +143,18 @@ def build_credentials(
     )
     credentials = Credentials(config.secret, layout, get_fleet_version=get_fleet_version)
     if config.tls:
-        credentials.server_tls, client_context = build_tls_contexts(config.tls)
-        credentials.client_contexts[_read_authorities(config.tls)] = client_context
-        _all_credentials.add(credentials)
+        state = _get_tls_state(config.tls)
+        credentials.server_tls, credentials.peer_addresses = state.server_tls, state.peer_addresses
+        credentials.client_contexts = state.client_contexts
     return credentials
+
+
+def get_authority_path(tls: TlsSettings) -> str:
+    """Return a file of the authorities that this process trusts, which only it can open.
+
+    libpq reads its file at each connection, and `ca_file` can hold what a reload has rejected.
+    """
+    return f"/proc/self/fd/{_get_tls_state(tls).authority_fd}"
 
 
 def renew_credentials(tls: TlsSettings) -> None:
@@ -132,30 +164,21 @@ def renew_credentials(tls: TlsSettings) -> None:
     them, a peer can have rejected its new certificate, so they remain for `expire_authorities`.
     """
     _, client_context = build_tls_contexts(tls)  # Invalid files raise before any change.
-    authorities = _read_authorities(tls)
-    for credentials in list(_all_credentials):
-        assert credentials.server_tls is not None
-        _load_certificate(tls, credentials.server_tls)
-        contexts = credentials.client_contexts
-        if authorities < next(reversed(contexts)):
-            contexts.clear()
-        contexts.pop(authorities, None)
-        contexts[authorities] = client_context
+    authorities, state = _read_authorities(tls), _get_tls_state(tls)
+    _load_certificate(tls, state.server_tls)
+    contexts = dict(state.client_contexts)
+    if authorities < next(reversed(contexts)):
+        contexts.clear()
+    contexts.pop(authorities, None)
+    state.set_client_contexts(contexts | {authorities: client_context})
 
 
-async def expire_authorities() -> None:
+async def expire_authorities(tls: TlsSettings) -> None:
     """End the trust in replaced authorities once no peer presents a certificate that needs one."""
-    renewed = [item for item in _all_credentials if len(item.client_contexts) > 1]
-    await asyncio.gather(
-        *(
-            _wait_for_renewal(address, list(credentials.client_contexts.values()))
-            for credentials in renewed
-            for address in credentials.peer_addresses
-        )
-    )
-    for credentials in renewed:
-        credentials.client_contexts = dict([credentials.client_contexts.popitem()])
-    if renewed:
+    state = _get_tls_state(tls)
+    if len(contexts := list(state.client_contexts.values())) > 1:
+        await asyncio.gather(*(_wait_for_renewal(item, contexts) for item in state.peer_addresses))
+        state.set_client_contexts(dict([state.client_contexts.popitem()]))
         logger.info("only the authorities in `tls.ca_file` are trusted from now on")
 
 

@@ -259,6 +259,8 @@ class Calibration:
         samples /= np.maximum(samples[:, -1:], SAMPLE_INTERVAL_S * self._time_scale)
         terms, durations = samples[:, :-1], samples[:, -1]
         totals = terms.sum(axis=0)
+        if not totals.sum():
+            return
         ratio = durations.sum() / totals.sum()
         # A slow step is no evidence of slow work, and assuming that would reject programs.
         prior = min(ratio, 1.0)
@@ -272,8 +274,8 @@ class Calibration:
         if np.abs(factors / self._factors - 1).max() < PUBLISHED_CHANGE:
             return
         self._factors = factors.tolist()
-        work_factor = float(factors[1:] @ totals[1:] / totals[1:].sum())
-        self.speed = self._initial_speed / work_factor
+        if work_total := totals[1:].sum():  # The sample of a fully cached prompt has only a step.
+            self.speed = self._initial_speed / float(factors[1:] @ totals[1:] / work_total)
         self._build_models()
 
     def _build_models(self) -> None:

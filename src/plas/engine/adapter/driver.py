@@ -134,6 +134,7 @@ class EngineDriver:
                 self._url, self._is_target_current = settings.url, True
                 isolates_tenants = bool(self._config.auth.api_keys)
                 info = await discover_server(client, settings, model, isolates_tenants)
+                info.discard_invalid_values()
                 if fault is not None:
                     await self._confirm_recovery(client, info, fault, loop.time() - started_at)
                 if self._host.is_draining or self._is_draining:

@@ -9,6 +9,9 @@ from plas.protocol.engines import EngineSpec
 
 ServerKind = Literal["vllm", "sglang", "llama.cpp", "generic"]
 
+MAX_CONTEXT_TOKENS, MAX_CACHE_TOKENS, MAX_SLOT_COUNT = 1 << 30, 1 << 40, 1 << 20
+MIN_TIMING_S, MAX_TIMING_S = 1e-9, 1e3
+
 
 class ServerSettings(msgspec.Struct, frozen=True):
     """The operator's options. A value that is None is taken from the server."""
@@ -52,6 +55,19 @@ class ServerInfo(msgspec.Struct, kw_only=True):
     kv_event_endpoint: str | None = None
     warnings: list[str] = []
     """Each names an option that the server lacks, and the consequence."""
+
+    def discard_invalid_values(self) -> None:
+        """Take a number beyond its range for unknown. Some models state 1e30 for no limit."""
+        for name, low, high in (
+            ("context_tokens", 1, MAX_CONTEXT_TOKENS),
+            ("default_max_tokens", 1, MAX_CONTEXT_TOKENS),
+            ("cache_tokens", 1, MAX_CACHE_TOKENS),
+            ("max_num_seqs", 1, MAX_SLOT_COUNT),
+            ("prefill_token_s", MIN_TIMING_S, MAX_TIMING_S),
+            ("step_s", MIN_TIMING_S, MAX_TIMING_S),
+        ):
+            if (value := getattr(self, name)) is not None and not low <= value <= high:
+                setattr(self, name, None)
 
     def build_spec(self, default_spec: EngineSpec) -> EngineSpec:
         """Return the engine's first specification, with unknown values from `default_spec`."""

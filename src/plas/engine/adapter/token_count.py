@@ -1,11 +1,13 @@
 """Lets a server's tokenizer count a prompt, without running the model."""
 
+import asyncio
 import contextlib
 import re
 
 import msgspec
 
 from plas.engine.adapter.canary import CANARY_MESSAGE
+from plas.engine.adapter.chunks import TokenCount
 from plas.engine.adapter.client import ServerClient, ServerError
 from plas.engine.adapter.conversation import (
     TEMPLATE_TOKENS,
@@ -13,27 +15,34 @@ from plas.engine.adapter.conversation import (
     InvalidPromptError,
     assemble_conversation,
 )
+from plas.engine.adapter.count_limits import CountPacer, measure_text_bytes
 from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.server_info import ServerInfo
 from plas.protocol.calls import PromptPart
 from plas.protocol.engines import UNKNOWN_CONTEXT_TOKENS, CountPrompt, Dispatch, PromptCounted
-from plas.protocol.segments import BYTES_PER_TOKEN, find_context_overflow
+from plas.protocol.segments import BYTES_PER_TOKEN, MAX_BYTES_PER_TOKEN, find_context_overflow
 from plas.protocol.settings import Limits
 
 DEFAULT_LIMIT_TOKENS = Limits().context_tokens
 TIMEOUT_S = 20.0
+MIN_COUNT_LIMIT_BYTES = 256 * 1024
+"""A shorter text is counted even if it is far beyond the context."""
 TRUNCATION_OPTION = "truncate_prompt_tokens"
 MISSING_ROUTE_STATUSES = (404, 405, 501)
 MIN_TOKENS_ERROR_PATTERN = re.compile(r"less than or equal to max_tokens=([1-9]\d*)")
 
 
 class _Tokens(msgspec.Struct):
-    count: int | None = None
+    count: TokenCount | None = None
     tokens: list[int] = []
 
 
 class _RenderedPrompt(msgspec.Struct):
     prompt: str
+
+
+class _DecodedTokens(msgspec.Struct):
+    text: str
 
 
 def describe_output_overflow(max_tokens: int, context_tokens: int) -> str:
@@ -69,12 +78,17 @@ class TokenCounter:
         self._info = info
         self._limit_tokens = limit_tokens
         self._default_output_tokens: int | None = None
+        self._max_verified_token_id = -1
+        self._pacer = CountPacer()
 
     async def answer_command(self, command: CountPrompt, tenant_salt: str | None) -> PromptCounted:
         report = PromptCounted(command.engine, command.query_id, None)
         try:
             parts = [PromptPart(command.content, None)]
             conversation = assemble_conversation(parts, command.options)
+            self._check_count_size(text_bytes := measure_text_bytes(conversation))
+            if tenant_salt is not None:
+                await self._wait_for_share(command.tenant, text_bytes)
             report.token_count = await self._count_tokens(conversation, tenant_salt)
         except InvalidPromptError as error:
             report.error, report.is_invalid = str(error), True
@@ -82,6 +96,40 @@ class TokenCounter:
             report.error = f"the server did not count the tokens: {error}"
             report.is_invalid = error.is_invalid_request()
         return report
+
+    def _check_count_size(self, text_bytes: int) -> None:
+        context_tokens = self._info.context_tokens or self._limit_tokens
+        if text_bytes > max(MAX_BYTES_PER_TOKEN * context_tokens, MIN_COUNT_LIMIT_BYTES):
+            overflow = find_context_overflow(text_bytes // BYTES_PER_TOKEN, context_tokens)
+            raise InvalidPromptError(f"{overflow}; its {text_bytes} bytes were not counted")
+
+    async def _wait_for_share(self, tenant: str, text_bytes: int) -> None:
+        """Every request of the server needs its tokenizer, and a count passes no admission."""
+        now = asyncio.get_running_loop().time()
+        if (delay_s := self._pacer.reserve_time(tenant, text_bytes, now)) is None:
+            raise ServerError("the tenant's counts exceed their share of the tokenizer")
+        await asyncio.sleep(delay_s)
+
+    async def _check_token_ids(self, conversation: Conversation) -> None:
+        """SGLang's scheduler exits at a prompt's token ID that is beyond the vocabulary."""
+        prompt = conversation.text_prompt
+        if self._info.kind != "sglang" or not isinstance(prompt, list):
+            return
+        if (token_id := max(prompt, default=-1)) <= self._max_verified_token_id:
+            return
+        body = {"model": self._info.model, "tokens": [token_id], "skip_special_tokens": False}
+        try:
+            data = await self._client.fetch("/detokenize", msgspec.json.encode(body), TIMEOUT_S)
+            if msgspec.json.decode(data, type=_DecodedTokens).text:
+                self._max_verified_token_id = max(self._max_verified_token_id, token_id)
+                return
+        except (ServerError, msgspec.DecodeError, UnicodeError) as error:
+            if "out of vocabulary" in str(error):
+                raise InvalidPromptError(f"invalid `prompt`: {error}") from error
+        # Without an answer, a bias of 0 makes the server check the ID, and changes no output.
+        biases = msgspec.json.decode(conversation.options.get("logit_bias", b"{}"))
+        encoded_biases = msgspec.json.encode({str(token_id): 0} | biases)
+        conversation.options["logit_bias"] = msgspec.Raw(encoded_biases)
 
     async def enforce_limit(
         self, dispatch: Dispatch, conversation: Conversation, tenant_salt: str | None
@@ -92,7 +140,10 @@ class TokenCounter:
         reach it together with its output is counted first, as is one that may be truncated. Without
         a count, the estimate decides only if the operator has lowered the limit. A count also holds
         for the prompts that extend this one, so only their new messages need the bound.
+
+        Raises `InvalidPromptError`, also for a token ID that would stop the server.
         """
+        await self._check_token_ids(conversation)
         sampling, server_tokens = dispatch.sampling, self._info.context_tokens
         limit_tokens = sampling.get_context_limit(self._limit_tokens)
         limit_tokens = min(limit_tokens, server_tokens or limit_tokens)
@@ -133,7 +184,8 @@ class TokenCounter:
     ) -> int | None:
         """Return the size of a prompt that has overflowed, if the server is known to count it."""
         if self._info.kind != "generic":
-            with contextlib.suppress(ServerError):
+            # This encoding can exceed the recursion limit although that of the request has not.
+            with contextlib.suppress(ServerError, InvalidPromptError):
                 return await self._count_tokens(conversation, tenant_salt)
         return None
 

@@ -1,9 +1,9 @@
 """Takes each ready pod of a label selector as one server. It needs the extra `kubernetes`."""
 
+import asyncio
 import os
 from typing import Any
 
-import aiohttp
 from kubernetes_asyncio import client, config, watch
 
 from plas.engine.discovery.source import DiscoveryError, ReportUrls
@@ -11,6 +11,7 @@ from plas.runtime.config import ConfigError
 from plas.runtime.ports import join_address
 
 LIST_TIMEOUT_S = 10
+CREDENTIAL_TIMEOUT_S = 60
 WATCH_DURATION_S = 60
 """The pods are then listed again, which also replaces a connection that has silently failed."""
 
@@ -35,7 +36,8 @@ async def load_credentials() -> client.Configuration:
     configuration.disable_strict_ssl_verification = True
     try:
         if "KUBECONFIG" in os.environ:
-            await config.load_kube_config(client_configuration=configuration)
+            async with asyncio.timeout(CREDENTIAL_TIMEOUT_S):
+                await config.load_kube_config(client_configuration=configuration)
         else:
             config.load_incluster_config(configuration)
     except config.ConfigException as error:
@@ -80,6 +82,8 @@ async def watch_pods(namespace: str, selector: str, port: int, report_urls: Repo
                 url = None if event["type"] == "DELETED" else get_server_url(pod, port)
                 urls_by_name[pod["metadata"]["name"]] = url
                 report_urls(set(filter(None, urls_by_name.values())))
-    except (client.ApiException, aiohttp.ClientError, OSError, ValueError) as error:
+    except (ConfigError, DiscoveryError):
+        raise
+    except Exception as error:  # The client indexes responses and a plugin's output unchecked.
         cause = str(error) or repr(error)
         raise DiscoveryError(f"cannot watch {selector!r} in {namespace!r}: {cause}") from error

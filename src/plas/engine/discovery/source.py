@@ -4,6 +4,8 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 
+from plas.runtime.config import ConfigError
+
 RETRY_INTERVAL_S = 1.0
 
 ReportUrls = Callable[[set[str]], None]
@@ -18,18 +20,23 @@ class DiscoveryError(Exception):
 
 
 async def follow_source(source: Source, report_urls: ReportUrls) -> None:
-    """Run until cancelled. While `source` fails, its last report remains valid."""
-    logged_error = ""
+    """Run until cancelled. While `source` fails, its last report remains valid.
+
+    Its `ConfigError` is raised only before its first report: a credential plugin can fail briefly.
+    """
+    logged_error, has_reported = "", False
 
     def report_success(urls: set[str]) -> None:
-        nonlocal logged_error
-        logged_error = ""
+        nonlocal logged_error, has_reported
+        logged_error, has_reported = "", True
         report_urls(urls)
 
     while True:
         try:
             await source(report_success)
-        except DiscoveryError as error:
+        except (DiscoveryError, ConfigError) as error:
+            if isinstance(error, ConfigError) and not has_reported:
+                raise
             if str(error) != logged_error:
                 logged_error = str(error)
                 logger.warning("keeping the previous servers: %s", error)

@@ -14,8 +14,19 @@ from plas.scheduler.core.submission import RequestError
 from plas.scheduler.log.retention_clock import RetentionClock
 
 MAX_MISS_COUNT = 4096
+"""Of one tenant. An evicted miss counts as one of each of the tenant's programs."""
+MAX_TOTAL_MISS_COUNT = 8 * MAX_MISS_COUNT
+"""Beyond this, the tenant with the oldest last miss is evicted, which affects all tenants."""
 CALL_SEPARATOR = "\0"
 """Follows a program key in the key of one call's miss. Without a call ID, it means any call."""
+
+
+class _TenantMisses:
+    def __init__(self) -> None:
+        self.missed_at: OrderedDict[str, float] = OrderedDict()
+        """The model time of the last miss by key, in the order of recording."""
+        self.evicted_at = -math.inf
+        """The latest time that `missed_at` has lost."""
 
 
 class LateChanges:
@@ -26,10 +37,10 @@ class LateChanges:
         """The retention clock at the last miss. It is logged for the next owner."""
         self._clock = clock
         self._time_scale = time_scale
-        self._missed_at: OrderedDict[str, float] = OrderedDict()
-        """The model time of the last miss by program key or tenant, in the order of recording."""
+        self._tenants: OrderedDict[str, _TenantMisses] = OrderedDict()
+        self._miss_count = 0
         self._any_missed_at = -math.inf
-        """At least the time of each miss that `_missed_at` lacks."""
+        """At least the time of each miss that `_tenants` lacks."""
         if missed_uptime_s is not None:
             self._any_missed_at = now - (clock.uptime_s - missed_uptime_s) * time_scale
 
@@ -50,11 +61,19 @@ class LateChanges:
             return
         uptime_s = self._clock.uptime_s - age_s / self._time_scale
         self.missed_uptime_s = max(self.missed_uptime_s or uptime_s, uptime_s)
-        self._missed_at[key] = now - age_s
-        self._missed_at.move_to_end(key)
-        if len(self._missed_at) > MAX_MISS_COUNT:
-            _, evicted_at = self._missed_at.popitem(last=False)
-            self._any_missed_at = max(self._any_missed_at, evicted_at)
+        tenant = split_program_key(key)[0]
+        misses = self._tenants.setdefault(tenant, _TenantMisses())
+        self._tenants.move_to_end(tenant)
+        self._miss_count += misses.missed_at.pop(key, None) is None
+        misses.missed_at[key] = now - age_s
+        if len(misses.missed_at) > MAX_MISS_COUNT:
+            misses.evicted_at = max(misses.evicted_at, misses.missed_at.popitem(last=False)[1])
+            self._miss_count -= 1
+        if self._miss_count > MAX_TOTAL_MISS_COUNT:
+            _, oldest = self._tenants.popitem(last=False)
+            self._miss_count -= len(oldest.missed_at)
+            times = (oldest.evicted_at, *oldest.missed_at.values())
+            self._any_missed_at = max(self._any_missed_at, *times)
 
     def record_miss_of_all(self, now: float) -> None:
         """A resize has moved slots here, without the misses of programs that did not exist."""
@@ -71,5 +90,8 @@ class LateChanges:
             raise RequestError("outcome_unknown", message)
 
     def _find_last_miss(self, key: str, *call_keys: str) -> float:
-        keys = (split_program_key(key)[0], key, *call_keys)
-        return max(self._any_missed_at, *(self._missed_at.get(item, -math.inf) for item in keys))
+        tenant = split_program_key(key)[0]
+        if (misses := self._tenants.get(tenant)) is None:
+            return self._any_missed_at
+        times = (misses.missed_at.get(item, -math.inf) for item in (tenant, key, *call_keys))
+        return max(self._any_missed_at, misses.evicted_at, *times)

@@ -1,11 +1,14 @@
 """Relays requests for a prompt's token count to a real server. A count is not a call."""
 
+import math
 from itertools import count
 
 import msgspec
 
 from plas.protocol.calls import CountTokens, Error, TokenCount
+from plas.protocol.chat import measure_content
 from plas.protocol.engines import CountPrompt, PromptCounted
+from plas.protocol.segments import MAX_BYTES_PER_TOKEN
 from plas.scheduler.core.model_selection import build_model_error
 from plas.scheduler.pools.registry import ModelPools
 from plas.scheduler.state.commits import CommitQueue
@@ -14,7 +17,7 @@ from plas.scheduler.state.hosts import HostLinks
 COUNT_TIMEOUT_S = 20.0
 """In wall seconds. It is below the default of `gateway.outcome_timeout_s`."""
 MAX_TENANT_QUERY_COUNT = 64
-"""Counts bypass admission, so this limits the tokenizer time that one tenant takes from others."""
+"""Counts bypass admission. Each host also limits the text that a tenant's counts give a server."""
 
 
 class _Query(msgspec.Struct, gc=False):
@@ -57,6 +60,10 @@ class TokenCounts:
         elif open_count >= MAX_TENANT_QUERY_COUNT:
             self._fail_query(query, f"the tenant is at its limit of {open_count} open counts")
         else:
+            # A host rejects a text that is far beyond the context of its own server.
+            contexts = [engine.spec.context_tokens or math.inf for engine in engines]
+            min_tokens = min(max(contexts), measure_content(request.content) / MAX_BYTES_PER_TOKEN)
+            engines = [e for e, size in zip(engines, contexts, strict=True) if size >= min_tokens]
             query_id = next(self._query_ids)
             engine, self._queries[query_id] = engines[query_id % len(engines)], query
             command = CountPrompt(

@@ -12,7 +12,7 @@ from plas.protocol import rpc
 from plas.protocol.statistics import StoreStatus
 from plas.runtime.config import ClusterConfig
 from plas.runtime.ports import join_address
-from plas.runtime.security import build_credentials
+from plas.runtime.security import build_credentials, get_authority_path
 from plas.store.interface import Acquisition, StorePermanentError, StoreUnavailableError
 from plas.store.postgres.client import PostgresStore
 from plas.store.postgres.losses import find_stale_index, rebuild_indexes
@@ -42,7 +42,8 @@ class ReplicatedStore(PostgresStore):
 
     def __init__(self, config: ClusterConfig, cell: int) -> None:
         password = derive_credential(config, cell, CLIENT_ROLE)
-        super().__init__(build_client_url(config, cell), cell, password)
+        authority_path = get_authority_path(config.tls) if config.tls else ""
+        super().__init__(build_client_url(config, cell, authority_path), cell, password)
         self._members = get_members(config, cell)
         self._credentials = build_credentials(config, cell)
         self._pool.report_damage = self._report_damage

@@ -52,16 +52,17 @@ def derive_credential(config: ClusterConfig, cell: int, purpose: str) -> str:
     return hmac.digest(config.secret.encode(), f"store {cell} {purpose}".encode(), "sha256").hex()
 
 
-def get_tls_parameters(config: ClusterConfig) -> dict[str, str]:
+def get_tls_parameters(config: ClusterConfig, authority_path: str = "") -> dict[str, str]:
     """Return the libpq parameters for a connection to a member."""
     if config.tls is None:
         return {"sslmode": "disable"}
-    return {"sslmode": "verify-full", "sslrootcert": config.tls.ca_file}
+    return {"sslmode": "verify-full", "sslrootcert": authority_path or config.tls.ca_file}
 
 
-def build_client_url(config: ClusterConfig, cell: int) -> str:
+def build_client_url(config: ClusterConfig, cell: int, authority_path: str = "") -> str:
     """Return the members' multi-host URL. Its password is the credential for `CLIENT_ROLE`."""
     hosts = ",".join(
         join_address(member.host, member.postgres_port) for member in get_members(config, cell)
     )
-    return f"postgresql://{CLIENT_ROLE}@{hosts}/{DATABASE}?{urlencode(get_tls_parameters(config))}"
+    query = urlencode(get_tls_parameters(config, authority_path))
+    return f"postgresql://{CLIENT_ROLE}@{hosts}/{DATABASE}?{query}"
