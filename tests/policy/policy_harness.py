@@ -70,7 +70,11 @@ class Fleet:
         service_us=0,
         is_long_stream=False,
         context=b"",
+        sampling=None,
+        variant="",
+        is_checked=False,
     ):
+        """With `is_checked`, return None unless the policy admits the call."""
         if program_id not in self.programs:
             self.add_program(program_id, age_s=service_us / 1e6, attained_service_us=service_us)
         else:
@@ -83,6 +87,9 @@ class Fleet:
         call = OpenCall(program, program.get_member(), record, prompt, count_tokens(prompt))
         if is_long_stream:
             call.is_streaming, record.sampling = True, Sampling(50_000)
+        record.sampling, record.variant = sampling or record.sampling, variant
+        if is_checked and not self.is_admitted(call):
+            return None
         call.parent_tokens = parent.prompt_tokens if parent else 0
         call.runnable_at = call.wait_started_at = self.now
         call.program.open_calls[call_id] = call
@@ -90,6 +97,16 @@ class Fleet:
         call.member.scheduled_count += 1
         self.policy.enqueue_call(call, self.now)
         return call
+
+    def is_admitted(self, call):
+        program, is_batch = call.program, call.program.record.is_batch
+        if program.history or program.open_calls:
+            tokens = call.prompt_tokens
+            return self.policy.check_call(call.member, tokens, self.now, is_batch, call) is None
+        if self.policy.check_admission(program.tenant, False, self.now, is_batch, call):
+            return False
+        self.policy.record_admission(program.tenant, False, is_batch)
+        return True
 
     def finish_call(self, call, report=None):
         self.policy.release_call(call, self.bound_engines[call], report, self.now)

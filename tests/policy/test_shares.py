@@ -148,3 +148,19 @@ def test_one_long_call_among_many_short_programs_is_no_flood():
     fleet.run_pass(5)
     fleet.serve_program("long", "busy", 5_000_000)
     assert fleet.priorities[fleet.submit_call("next", 10)].get_class() is FOREGROUND
+
+
+def test_flood_through_programs_that_were_admitted_long_ago_is_detected():
+    fleet = PlasFleet(1)
+    programs = [fleet.add_program(f"p{index}", "flood") for index in range(100)]
+    fleet.add_program("other", "other")
+    for program in programs[:20]:
+        call = fleet.submit_call(program.program_id, 100)
+        fleet.add_service(program, TYPICAL_PROGRAM_US)
+        fleet.finish_call(call)
+    fleet.policy._tenants.by_name.pop("earlier", None)
+    fleet.run_pass(5)
+    calls = [fleet.submit_call(program.program_id, 100) for program in programs[20:]]
+    fleet.run_pass(6)
+    assert fleet.policy._tenants.by_name["flood"].is_flooding
+    assert calls[-1] not in fleet.priorities or fleet.priorities[calls[-1]].get_class() is EXCESS

@@ -34,7 +34,7 @@ class BatchCapacity:
         self.free_count += program_count
         self._harness.advance(0.25, self._harness.host)
 
-    def _check(self, tenant, is_retry, now, is_batch):
+    def _check(self, tenant, is_retry, now, is_batch, call=None):
         return Rejection("backlog", 15.0) if is_batch and not self.free_count else None
 
     def _record(self, tenant, is_retry, is_batch):

@@ -10,7 +10,7 @@ from plas.policy.contexts import (
     ProgramState,
     get_program_state,
 )
-from plas.policy.engines import CANDIDATE_COUNT, EngineLoad, EnginePool, Restriction
+from plas.policy.engines import CANDIDATE_COUNT, UNRESTRICTED, EngineLoad, EnginePool, Restriction
 from plas.policy.interface import Dispatcher
 from plas.policy.load_monitor import LoadMonitor
 from plas.policy.placement import Placement
@@ -23,6 +23,7 @@ from plas.policy.promotion import (
     compute_overdue_wait_s,
 )
 from plas.policy.spare_placement import SparePlacement
+from plas.policy.tenants import RECENT_S
 from plas.policy.views import OpenCall, PoolMember
 from plas.protocol.engines import (
     Finished,
@@ -76,6 +77,9 @@ class CallBinder:
             self.release_contexts(member, self._contexts.abandon_contexts(state), call.prompt)
         is_young = self._monitor.is_young(call, state)
         if is_young and not state.is_batch:
+            if now >= state.young_counted_at + RECENT_S:
+                state.young_counted_at = now
+                state.tenant.young_program_count += 1
             self._monitor.shares.add_young_service(state.tenant, state.tenant.call_us)
         priority = self._compute_priority(call, state, is_young, now)
         priority_class = priority.get_class()
@@ -90,7 +94,7 @@ class CallBinder:
                 priority_class
             ):
                 load = self.placement.select_engine(call, cached, priority, now)
-            elif self.placement.has_store or self._queue.has_only_restricted_calls(priority_class):
+            elif self.placement.has_store or not self._queue.has_unrestricted_calls(priority_class):
                 # It can be due first, or an engine that the others cannot use can be idle.
                 needs_pass = True
         if load is not None:
@@ -103,11 +107,8 @@ class CallBinder:
             key = self._spare_placement.compute_queue_key(call, priority_class, now)
             key = -math.inf if is_cached else key
         cost_us = self.placement.estimate_backlog_us(call, now)
-        self._queue.add_call(call, priority_class, cost_us, key, is_young, expires_at)
-        if priority_class is BATCH and cached is not None:
-            self._queue.update_restriction(
-                call, self._spare_placement.get_restriction(call, cached)
-            )
+        restriction = self._spare_placement.get_restriction(call, cached)
+        self._queue.add_call(call, priority_class, cost_us, key, is_young, restriction, expires_at)
         if has_timed_out:
             self._queue.require_promotion(call)
         elif cached is not None and priority_class is BACKGROUND and state.call_count == 1:
@@ -189,14 +190,19 @@ class CallBinder:
         promotions = self._promotions
         threshold_s = self._settings.promotion_threshold_s
         self._queue.promote_calls(threshold_s, self._monitor.admission.delays_others, now)
+        if not promotions:
+            return
         free_before = now + DISPATCH_WINDOW_S
-        while promotions and any(load.promotions_end_at < free_before for load in self._pool.loads):
-            call, cost_s = promotions.select_call(now)
+        free_loads = {load for load in self._pool.loads if load.promotions_end_at < free_before}
+        while (selection := promotions.select_call(free_loads, now)) is not None:
+            call, cost_s = selection
             state = get_program_state(call.member)
             cached = self._contexts.find_cached_engine(call, state)
-            load = self.placement.select_for_promotion(call, cached, free_before)
+            load = self.placement.select_for_promotion(call, cached, free_loads)
             reserved_s = cost_s / (load.spec.speed * load.fraction)
             load.promotions_end_at = max(load.promotions_end_at, now) + reserved_s
+            if load.promotions_end_at >= free_before:
+                free_loads.remove(load)
             state.promoted_at = now
             entry = self._queue.remove_call(call)
             priority = self._update_priority(call, entry.priority_class, now)
@@ -206,17 +212,20 @@ class CallBinder:
             self._bind_call(call, load, None, priority, now)
 
     def _serve_queue(self, priority_class: PriorityClass, now: float) -> None:
+        """Bind calls in order. One without an engine blocks those that have the same engines."""
         blocked: set[Restriction] = set()
-        while (() not in blocked or priority_class is BATCH) and (
-            call := self._queue.get_first(priority_class, blocked)
-        ) is not None:
+        other_loads = self._pool.loads  # No blocked call can use these.
+        while other_loads and (call := self._queue.get_first(priority_class, blocked)) is not None:
+            state = get_program_state(call.member)
+            cached = self._contexts.find_cached_engine(call, state)
+            if blocked and (key := self._spare_placement.get_restriction(call, cached)) in blocked:
+                self._queue.update_restriction(call, key)
+                continue
             priority = self._update_priority(call, priority_class, now)
             if (new_class := priority.get_class()).value > priority_class.value:
                 # Its siblings have added service, or its tenant has begun to flood.
                 self._requeue_call(call, priority, now)
                 continue
-            state = get_program_state(call.member)
-            cached = self._contexts.find_cached_engine(call, state)
             if new_class in SPARE_CLASSES:
                 load = self._spare_placement.select_engine(call, cached, new_class)
             else:
@@ -226,15 +235,28 @@ class CallBinder:
                 self._requeue_call(call, priority, now)
                 continue
             is_foreground = priority_class is new_class is FOREGROUND
-            if load is None and is_foreground and self._skip_call(call, priority, now):
+            if load is None and is_foreground and self._skip_call(call, cached, priority, now):
                 continue
             if load is None:
                 restriction = self._spare_placement.get_restriction(call, cached)
-                if not self._queue.update_restriction(call, restriction):
-                    blocked.add(restriction)
+                self._queue.update_restriction(call, restriction)
+                blocked.add(restriction)
+                if priority_class is not BATCH:  # A cached batch call can fit where no other does.
+                    other_loads = self._list_other_loads(call, restriction, other_loads)
                 continue
             self._queue.remove_call(call)
             self._bind_call(call, load, cached, priority, now)
+
+    def _list_other_loads(
+        self, call: OpenCall, restriction: Restriction, loads: list[EngineLoad]
+    ) -> list[EngineLoad]:
+        """Return those of `loads` that have a free slot which `call` cannot use."""
+        if restriction == UNRESTRICTED:
+            return []
+        members = self._pool.index.find_group(call).members
+        return [
+            x for x in loads if x.has_free_slot() and (x not in members or x.excludes_call(call))
+        ]
 
     def _requeue_call(self, call: OpenCall, priority: Priority, now: float) -> None:
         key, expires_at = self.placement.compute_queue_key(call, priority, now)
@@ -242,13 +264,15 @@ class CallBinder:
             key = call.program.record.attained_service_us
         self._queue.move_call(call, priority_class, key, expires_at)
 
-    def _skip_call(self, call: OpenCall, priority: Priority, now: float) -> bool:
+    def _skip_call(
+        self, call: OpenCall, cached: EngineLoad | None, priority: Priority, now: float
+    ) -> bool:
         """Let later calls pass `call` for a moment, unless it needs the cache that they take."""
         max_count = max(CANDIDATE_COUNT, len(self._pool.loads))
         if self._queue.count_skipped_calls() >= max_count:
             return False
         if can_be_passed := self.placement.can_be_passed(call, priority, now):
-            self._queue.skip_call(call)
+            self._queue.skip_call(call, cached)
         return can_be_passed
 
     def _bind_call(

@@ -6,13 +6,14 @@ from collections.abc import Callable, Container
 import msgspec
 
 from plas.policy.contexts import ProgramState, get_program_state
-from plas.policy.engines import Restriction
-from plas.policy.heap import KeyedHeap
+from plas.policy.eligibility import EngineIndex
+from plas.policy.engines import UNRESTRICTED, EngineLoad, Restriction
+from plas.policy.heap import GroupedHeap, KeyedHeap
 from plas.policy.promotion import DISPATCH_WINDOW_S, PromotionQueue
 from plas.policy.spare_queue import SpareQueue
 from plas.policy.tenants import Tenant
 from plas.policy.views import OpenCall
-from plas.protocol.priority import BACKGROUND, FOREGROUND, SPARE_CLASSES, PriorityClass
+from plas.protocol.priority import BACKGROUND, EXCESS, FOREGROUND, SPARE_CLASSES, PriorityClass
 
 SKIP_INTERVAL_S = 0.1
 """Skipped calls return this often, so that their cost does not grow with the rate of events."""
@@ -25,8 +26,8 @@ class QueueEntry(msgspec.Struct, gc=False):
     cost_us: int
     """What it would cost to promote the call once."""
     is_young: bool
-    restriction: Restriction = ()
-    """Its restriction when it last found no engine."""
+    restriction: Restriction
+    """Its restriction when it arrived, or last found no engine."""
 
 
 def _get_entry(call: OpenCall) -> QueueEntry:
@@ -42,9 +43,9 @@ class CallQueue:
         """Without the calls of `SPARE_CLASSES`."""
         self._spare_queues = {priority_class: SpareQueue() for priority_class in SPARE_CLASSES}
         self._promotions = promotions
-        self._heaps: dict[PriorityClass, dict[Restriction, KeyedHeap[OpenCall]]] = {
-            FOREGROUND: {},
-            BACKGROUND: {},
+        self._heaps: dict[PriorityClass, GroupedHeap[Restriction, OpenCall]] = {
+            FOREGROUND: GroupedHeap(),
+            BACKGROUND: GroupedHeap(),
         }
         self._not_promoted: KeyedHeap[OpenCall] = KeyedHeap()
         self._held_calls: dict[ProgramState, KeyedHeap[OpenCall]] = {}
@@ -53,6 +54,8 @@ class CallQueue:
         self._expiring_keys: KeyedHeap[OpenCall] = KeyedHeap()
         self._skipped: dict[OpenCall, float] = {}
         """The keys of the calls that later ones can pass until `restore_skipped_calls`."""
+        self._awaited_loads: set[EngineLoad | None] = set()
+        """The engines that cache the contexts of those calls."""
         self._restored_at = -math.inf
 
     def add_call(
@@ -62,6 +65,7 @@ class CallQueue:
         cost_us: int,
         key: float,
         is_young: bool,
+        restriction: Restriction,
         key_expires_at: float = math.inf,
     ) -> None:
         state = get_program_state(call.member)
@@ -69,7 +73,7 @@ class CallQueue:
         self.call_count += 1
         state.tenant.queued_count += 1
         state.tenant.queued_young_count += is_young
-        call.policy_state = QueueEntry(FOREGROUND, cost_us, is_young)
+        call.policy_state = QueueEntry(FOREGROUND, cost_us, is_young, restriction)
         self._not_promoted.push(call, call.wait_started_at)
         self.move_call(call, priority_class, key, key_expires_at)
 
@@ -101,7 +105,8 @@ class CallQueue:
         """Return a foreground call that needs a new key from `move_call`."""
         return self._expiring_keys.peek(now)
 
-    def skip_call(self, call: OpenCall) -> None:
+    def skip_call(self, call: OpenCall, cached: EngineLoad | None) -> None:
+        self._awaited_loads.add(cached)
         self._skipped[call] = self._pop_call(call)
 
     def count_skipped_calls(self) -> int:
@@ -114,20 +119,19 @@ class CallQueue:
         for call, key in self._skipped.items():
             self._push_call(call, key)
         self._skipped.clear()
+        self._awaited_loads.clear()
 
-    def update_restriction(self, call: OpenCall, restriction: Restriction) -> bool:
-        """Move `call` to the heap of `restriction`, and return whether it was in another."""
+    def update_restriction(self, call: OpenCall, restriction: Restriction) -> None:
         entry = _get_entry(call)
         if restriction == entry.restriction:
-            return False
+            return
         if (spare_queue := self._spare_queues.get(entry.priority_class)) is not None:
             entry.restriction = restriction
             spare_queue.replace_restriction(call, restriction)
-            return True
+            return
         key = self._pop_call(call)
         entry.restriction = restriction
         self._push_call(call, key)
-        return True
 
     def require_promotion(self, call: OpenCall) -> None:
         """Let the queued `call` leave the queue by promotion only."""
@@ -137,7 +141,7 @@ class CallQueue:
             return
         self._expiring_keys.discard(call)
         self._skipped.pop(call, None)
-        if call in self._heaps[entry.priority_class].get(entry.restriction, ()):
+        if call in self._heaps[entry.priority_class].heaps.get(entry.restriction, ()):
             self._pop_call(call)
 
     def remove_call(self, call: OpenCall) -> QueueEntry:
@@ -158,17 +162,33 @@ class CallQueue:
         return bool(self._heaps.get(priority_class) or self._spare_queues.get(priority_class))
 
     def count_foreground_calls(self, max_key: float) -> int:
-        return sum(heap.count_items(max_key) for heap in self._heaps[FOREGROUND].values())
+        return sum(heap.count_items(max_key) for heap in self._heaps[FOREGROUND].heaps.values())
 
     def has_less_served_tenant(self, priority_class: PriorityClass, tenant: Tenant) -> bool:
         return self._spare_queues[priority_class].has_less_served_tenant(tenant)
 
-    def has_unrestricted_calls(self) -> bool:
-        """Return whether a foreground or background call waits for any engine."""
-        return bool(self._skipped) or any(() in heaps for heaps in self._heaps.values())
+    def has_unrestricted_calls(self, priority_class: PriorityClass) -> bool:
+        """Return whether a call of the class waits for cache or a slot on any engine."""
+        if (spare_queue := self._spare_queues.get(priority_class)) is not None:
+            return UNRESTRICTED in spare_queue.list_restrictions()
+        return UNRESTRICTED in self._heaps[priority_class].heaps
 
-    def has_only_restricted_calls(self, priority_class: PriorityClass) -> bool:
-        return self.has_calls(priority_class) and () not in self._heaps[priority_class]
+    def list_unclaimed_engines(
+        self, index: EngineIndex[EngineLoad], loads: list[EngineLoad]
+    ) -> list[EngineLoad]:
+        """Return those of `loads` that no interactive or promoted call waits for."""
+        restrictions = [item for heap in self._heaps.values() for item in heap.heaps]
+        restrictions += (_get_entry(call).restriction for call in self._skipped)
+        restrictions += self._spare_queues[EXCESS].list_restrictions()
+        requirements = {item.requirement for item in restrictions}
+        for requirement in requirements.union(self._promotions.list_requirements()):
+            members = index.get_group(requirement).members
+            loads = [load for load in loads if load not in members]
+        return loads
+
+    def has_skipped_calls(self, load: EngineLoad) -> bool:
+        """Return whether a skipped call can be waiting for the calls or the cache of `load`."""
+        return bool(self._skipped) and (load.count_own_calls() > 0 or load in self._awaited_loads)
 
     def get_first(
         self, priority_class: PriorityClass, skipped: Container[Restriction]
@@ -176,12 +196,7 @@ class CallQueue:
         """Return the call with the lowest key among those whose restriction is not `skipped`."""
         if (spare_queue := self._spare_queues.get(priority_class)) is not None:
             return spare_queue.get_first(skipped)
-        keys = {
-            call: heap.get_key(call)
-            for restriction, heap in self._heaps[priority_class].items()
-            if restriction not in skipped and (call := heap.peek()) is not None
-        }
-        return min(keys, key=keys.__getitem__, default=None)
+        return self._heaps[priority_class].peek(skipped)
 
     def promote_calls(
         self, threshold_s: float, delays_others: Callable[[Tenant], bool], now: float
@@ -215,13 +230,8 @@ class CallQueue:
     def _pop_call(self, call: OpenCall) -> float:
         """Remove `call` from the heap of its class and restriction, and return its key."""
         entry = _get_entry(call)
-        heaps = self._heaps[entry.priority_class]
-        key = (heap := heaps[entry.restriction]).get_key(call)
-        heap.discard(call)
-        if not heap:
-            del heaps[entry.restriction]
-        return key
+        return self._heaps[entry.priority_class].pop(entry.restriction, call)
 
     def _push_call(self, call: OpenCall, key: float) -> None:
         entry = _get_entry(call)
-        self._heaps[entry.priority_class].setdefault(entry.restriction, KeyedHeap()).push(call, key)
+        self._heaps[entry.priority_class].push(entry.restriction, call, key)

@@ -5,7 +5,9 @@ from collections import OrderedDict
 
 import msgspec
 
-from plas.policy.engines import EngineLoad, EnginePool
+from plas.policy.eligibility import Requirement
+from plas.policy.engines import EngineLoad, EnginePool, get_context_limit
+from plas.policy.prefix_index import list_prefix_parts
 from plas.policy.priority import BranchTimes
 from plas.policy.tenants import Tenant
 from plas.policy.views import OpenCall, PoolMember, Program
@@ -54,12 +56,19 @@ class ProgramState(msgspec.Struct, gc=False, eq=False):
     bound_count: int = 0
     max_slot_count: float = 1.0
     """The slots of its largest context since it last had no open call."""
+    restricted_slots: dict[Requirement, float] = {}
+    """The same for each kind of call that only some engines can take, while it has a call."""
+    young_counted_at: float = -math.inf
+    """When it was last added to its tenant's `young_program_count`."""
     promoted_at: float = -math.inf
     next_promotion_at: float = -math.inf
     abandoned_call_id: str = ""
     """The latest call whose context the program has abandoned."""
     prefix: bytes = b""
     """Its first prompt without the last message, which later programs can share."""
+    first_prompt: bytes = b""
+    first_prompt_parts: list[tuple[int, int, int]] = []
+    """The prompt that began its latest conversation, and its `list_prefix_parts`."""
     extends_predecessor: bool = False
     """Whether its first prompt contains that of an earlier program, as a whole history does."""
     idle_binding: "Binding | None" = None
@@ -73,7 +82,8 @@ class ProgramState(msgspec.Struct, gc=False, eq=False):
         """Stop counting its idle context as load."""
         if (binding := self.idle_binding) is not None:
             self.idle_binding = None
-            binding.load.add_tokens(-binding.tokens, binding.priority_class)
+            shared_tokens = binding.count_prefixes(-1)
+            binding.load.add_tokens(shared_tokens - binding.tokens, binding.priority_class)
 
     def predict_open_service_us(self) -> float:
         """Return the expected service of all open calls but one.
@@ -106,6 +116,22 @@ class Binding(msgspec.Struct, gc=False):
     prefill_us: int
     output_tokens: int
     """Its expected output."""
+    prefix_parts: list[tuple[int, int, int]] = []
+    """Those of its idle context that other idle contexts can have too."""
+
+    def count_prefixes(self, change: int) -> int:
+        """Add its `prefix_parts` to its engine, or remove them if `change` is -1.
+
+        Return the tokens of those that another idle context there has.
+        """
+        counts, shared_tokens = self.load.idle_prefix_counts, 0
+        for prefix_hash, start_tokens, end_tokens in self.prefix_parts:
+            previous_count = counts.pop(key := (prefix_hash, self.priority_class), 0)
+            if count := previous_count + change:
+                counts[key] = count
+            if count and previous_count:
+                shared_tokens += end_tokens - start_tokens
+        return shared_tokens
 
 
 def get_program_state(member: PoolMember) -> ProgramState:
@@ -154,6 +180,33 @@ def _extend_branch(
     branches[call.record.call_id] = Branch(load, len(call.prompt), started_at, now, delay_s)
     if len(branches) > MAX_BRANCH_COUNT:
         del branches[next(iter(branches))]
+
+
+def _has_cached_context(report: Finished) -> bool:
+    """A prompt that its engine has rejected, or has not started, takes no cache."""
+    has_started = report.prefill_tokens or report.cached_tokens or report.decode_tokens
+    return report.outcome == "completed" or (report.outcome != "failed" and has_started > 0)
+
+
+def _discount_shared_tokens(
+    call: OpenCall, state: ProgramState, binding: Binding, report: Finished | None
+) -> None:
+    """Count only those tokens of an idle context that no other context on its engine has."""
+    found_tokens = 0
+    if report is not None and not call.parent_tokens:
+        # What it has found in the cache belongs to other programs too.
+        found_tokens = min(max(report.cached_tokens, report.shared_tokens), binding.tokens)
+        if binding.priority_class in SPARE_CLASSES:
+            found_tokens = binding.tokens  # Most of these programs make no further call.
+    if not (state.first_prompt and call.prompt.startswith(state.first_prompt)):
+        state.first_prompt, state.first_prompt_parts = call.prompt, list_prefix_parts(call.prompt)
+    binding.prefix_parts = [
+        part
+        for part in state.first_prompt_parts
+        if found_tokens <= part[1] and part[2] <= binding.tokens
+    ]
+    binding.tokens -= found_tokens
+    binding.load.add_tokens(-found_tokens - binding.count_prefixes(1), binding.priority_class)
 
 
 class _ReturnRate:
@@ -256,7 +309,8 @@ class ContextTracker:
         state.last_load = load
         if load not in state.loads:
             state.loads.append(load)
-        tokens = state.context_tokens = call.prompt_tokens
+        load.calls[call] = None
+        tokens = state.context_tokens = min(call.prompt_tokens, get_context_limit(load.spec))
         state.tenant.bound_tokens += tokens
         if not call.parent_tokens:
             prefill_us = 0  # Its estimate ignores a cached prefix, which can be most of the prompt.
@@ -282,6 +336,7 @@ class ContextTracker:
         state.tenant.bound_tokens -= binding.tokens
         state.tenant.waiting_us -= binding.prefill_us
         load = binding.load
+        del load.calls[call]
         load.advance_slack(now)
         load.slack.remove_call(call)
         load.add_calls(-1, binding.priority_class)
@@ -290,17 +345,11 @@ class ContextTracker:
         if binding.priority_class in SPARE_CLASSES:
             load.spare_output_tokens -= binding.output_tokens
         _extend_branch(state, call, load, report, now)
-        if state.bound_count:
+        if state.bound_count or (report is not None and not _has_cached_context(report)):
             load.add_tokens(-binding.tokens, binding.priority_class)
         else:
             self.deactivate(state)
-            if report is not None and not call.parent_tokens:
-                # What it has found in the cache belongs to other programs too.
-                shared_tokens = min(max(report.cached_tokens, report.shared_tokens), binding.tokens)
-                if binding.priority_class in SPARE_CLASSES:
-                    shared_tokens = binding.tokens  # Most of these programs make no further call.
-                binding.tokens -= shared_tokens
-                load.add_tokens(-shared_tokens, binding.priority_class)
+            _discount_shared_tokens(call, state, binding, report)
             state.idle_binding, self._idle[state] = binding, now + self.idle_grace_s
         return load
 

@@ -89,7 +89,6 @@ class DeadlinePlacement(Placement):
     ) -> None:
         super().__init__(parameters, pool, prefixes, settings)
         self._store = StoreModel()
-        self._reserved: list[EngineLoad] = []
         self._reserve_needed_at = -math.inf
         self._step_s = 1.0
         self._max_wait_s = MAX_WAIT_SHARE * settings.promotion_threshold_s
@@ -103,9 +102,7 @@ class DeadlinePlacement(Placement):
         own.sort(key=lambda load: not load.is_reserved)
         is_needed = self.can_move_contexts and now < self._reserve_needed_at + RESERVE_TIMEOUT_S
         is_needed &= self.due_count < MAX_DUE_COUNT * len(loads)
-        self._reserved = own[: int(RESERVED_ENGINE_SHARE * len(own) + 0.5) * is_needed]
-        for load in loads:
-            load.is_reserved = load in self._reserved
+        self._pool.set_reserved(own[: int(RESERVED_ENGINE_SHARE * len(own) + 0.5) * is_needed])
 
     def can_return(self, call: OpenCall, load: EngineLoad, priority_class: PriorityClass) -> bool:
         return False
@@ -139,23 +136,26 @@ class DeadlinePlacement(Placement):
     ) -> EngineLoad | None:
         urgency = self._measure_urgency(call, priority, now)
         copies, stored = self.find_copies(call, cached, now)
-        eligible = self._pool.list_eligible(call)
-        loads = self._list_candidates(call, copies, priority.get_class())
-        # A removed engine stays in `_reserved` until the next `update_engines`.
-        loads += [x for x in self._reserved if x.is_usable and self._pool.is_eligible(call, x)]
-        if not (loads := self._filter_engines(list(dict.fromkeys(loads)), call, urgency)):
-            is_sample = len(eligible) > CANDIDATE_COUNT
-            loads = self._filter_engines(eligible, call, urgency) if is_sample else []
-        if not loads:
-            return None
-        usable = copies
-        if eligible is not self._pool.loads:  # A call must not wait for an engine that it avoids.
-            usable = {load: copy for load, copy in copies.items() if load in eligible}
+        group = self._pool.index.find_group(call)
+        candidates = self._list_candidates(call, copies, priority.get_class())
+        candidates += filter(group.members.__contains__, self._pool.reserved)
+        if not (loads := self._filter_engines(list(dict.fromkeys(candidates)), call, urgency)):
+            if len(group.engines) > CANDIDATE_COUNT or self._pool.has_slow_links:
+                loads = self._filter_engines(candidates := group.engines, call, urgency)
+            if not loads:
+                return None
+        can_miss = stored is not None and self._store.can_have_evicted(now - stored.used_at)
+        avoids_reserve = self._pool.avoids_reserve(call)
+        # A call must not wait for its context on an engine that it would not take if that was idle.
+        usable = {
+            load: copy
+            for load, copy in copies.items()
+            if load in candidates and not (load.is_reserved and avoids_reserve)
+        }
         most_tokens = self._store.count_cached_tokens(usable, stored, now)
         late_s = max(min(now - call.wait_started_at, -urgency.slack_s), 0.0)
         max_recompute_s = HORIZON_STEPS * self._step_s + RECOMPUTE_WEIGHT * late_s
         hosts = {load.handle.incarnation for load in copies}
-        can_miss = stored is not None and self._store.can_have_evicted(now - stored.used_at)
         best, best_cost = None, math.inf
         for load in loads:
             cached_tokens, load_s = self._store.predict_start(load, copies, stored, now)
@@ -168,8 +168,7 @@ class DeadlinePlacement(Placement):
             tolerance_s = urgency.tolerance_s + prefill_s - recompute_s
             if is_low_latency := tolerance_s < LOW_LATENCY_STEPS * self._step_s:
                 self._reserve_needed_at = now
-            avoids_reserve = can_miss or not is_low_latency
-            if load.is_reserved and avoids_reserve and not all(x.is_reserved for x in eligible):
+            if load.is_reserved and avoids_reserve and (can_miss or not is_low_latency):
                 continue
             step_s = load.advance_slack(now)
             own_s = _predict_delay_s(load, step_s, load_s, now) + prefill_s
@@ -269,8 +268,9 @@ class DeadlinePlacement(Placement):
         self, loads: list[EngineLoad], call: OpenCall, urgency: _Urgency
     ) -> list[EngineLoad]:
         """Return those of `loads` that have cache and a slot for `call`."""
-        if self._reserved and urgency.tolerance_s >= LOW_LATENCY_STEPS * self._step_s:
-            loads = [load for load in loads if not load.is_reserved] or loads
+        has_slack = urgency.tolerance_s >= LOW_LATENCY_STEPS * self._step_s
+        if has_slack and self._pool.avoids_reserve(call):
+            loads = [load for load in loads if not load.is_reserved]
         parameters, is_due = self._parameters, urgency.is_due
         watermark = parameters.pause_watermark if is_due else parameters.restore_watermark
         return [load for load in loads if _can_hold(call, load, watermark, is_due)]

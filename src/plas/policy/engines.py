@@ -1,11 +1,14 @@
 """The load of a shard's engines."""
 
 import math
+from collections.abc import Container
 from operator import attrgetter, mul
+from typing import NamedTuple
 
 import msgspec
 
 from plas.policy.batching import is_long_stream
+from plas.policy.eligibility import NO_REQUIREMENT, EngineGroup, EngineIndex, Requirement
 from plas.policy.slack import EngineSlack
 from plas.policy.views import EngineHandle, OpenCall
 from plas.protocol.cost_model import ENGINE_PRESETS, PS_PER_S
@@ -16,10 +19,20 @@ ASSUMED_SPEC = EngineSpec(0, "", ENGINE_PRESETS["small-cache"])
 """A shard without engines estimates costs and limits as if it had this one."""
 CANDIDATE_COUNT = 16
 """A placement compares this many engines, so its cost does not grow with the shard."""
+MAX_RESERVED_SHARE = 1 / 8
+"""A call ignores the reserve if that has more than this share of the engines that can take it."""
 
-Restriction = tuple[str, ...]
-"""The names of the engines that may take a call. It is empty if all of them may."""
-NO_ENGINES: Restriction = ("",)
+
+class Restriction(NamedTuple):
+    """What decides the engines for a queued call. It does not change with their load."""
+
+    requirement: Requirement = NO_REQUIREMENT
+    excluded_tenant: str | None = None
+    """The tenant of a long stream, while any server excludes it."""
+    engine_name: str | None = None
+
+
+UNRESTRICTED = Restriction()
 
 StepTerms = tuple[float, ...]
 """The seconds of a decode step: its overhead, and those per sequence and per context token."""
@@ -35,10 +48,11 @@ def _compute_step_terms(spec: EngineSpec) -> StepTerms:
 
 
 def get_context_limit(spec: EngineSpec) -> int:
+    """Return the largest context from which the costs on an engine are estimated."""
     return min(spec.cache_tokens, spec.context_tokens or spec.cache_tokens)
 
 
-def is_call_excluded(call: OpenCall, excluded_tenants: tuple[str, ...]) -> bool:
+def is_call_excluded(call: OpenCall, excluded_tenants: Container[str]) -> bool:
     """Return whether a server with `excluded_tenants` reserves its free slots for other calls."""
     return call.program.tenant in excluded_tenants and is_long_stream(
         call.is_streaming, call.record.sampling.max_tokens
@@ -60,6 +74,10 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
     sequence_s: float = 0.0
     context_token_s: float = 0.0
     """The last three are the `StepTerms` that placement assumes."""
+    calls: dict[OpenCall, None] = {}
+    """The shard's bound calls of all classes."""
+    idle_prefix_counts: dict[tuple[int, PriorityClass], int] = {}
+    """By hash and class, how many idle contexts have each prefix. Its tokens count once."""
     call_count: int = 0
     foreground_call_count: int = 0
     context_tokens: int = 0
@@ -177,6 +195,10 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
     def count_own_calls(self) -> int:
         return self.call_count - self.other_call_count
 
+    def has_free_slot(self) -> bool:
+        """Return whether some call can start, if need be in place of one with a lower priority."""
+        return self.spec.can_preempt or self.call_count - self.excluded_count < self.slot_count
+
     def excludes_call(self, call: OpenCall) -> bool:
         return bool(self.excluded_tenants) and is_call_excluded(call, self.excluded_tenants)
 
@@ -200,14 +222,18 @@ class EnginePool:
         self.loads: list[EngineLoad] = []
         self.added_loads: list[EngineLoad] = []
         self.by_name: dict[str, EngineLoad] = {}
+        self.index: EngineIndex[EngineLoad] = EngineIndex()
+        self.reserved: list[EngineLoad] = []
+        """Those with `is_reserved`."""
         self.least_loaded: EngineLoad | None = None
         self.has_slow_links = False
         self.call_count = self.prompt_tokens = 0
         """The totals of the shard's queued and bound calls, without batch calls."""
         self.batch_call_count = 0
-        self._min_context_tokens = 0
+        self._least_loaded_by_group: dict[EngineGroup[EngineLoad], EngineLoad] = {}
+        self._excluded_tenants: set[str] | None = None
+        """The union over all engines, or None after a change."""
         self._measured_terms: list[StepTerms] = []
-        self._cursor = 0
 
     @staticmethod
     def get_load(engine: EngineHandle) -> EngineLoad:
@@ -227,6 +253,8 @@ class EnginePool:
             engine.policy_state = None
             load.is_usable = False
             (self.added_loads if load in self.added_loads else self.loads).remove(load)
+            self.index, self._excluded_tenants = self.index.update_engines(self.loads), None
+            self.reserved = [item for item in self.reserved if item is not load]
             self.update_least_loaded()
             # A restarted host adds its engines before their old handles are removed.
             if self.by_name.get(engine.spec.name) is load:
@@ -240,7 +268,18 @@ class EnginePool:
             self.call_count += change
             self.prompt_tokens += change * call.prompt_tokens
 
+    def set_reserved(self, reserved: list[EngineLoad]) -> None:
+        self.reserved = reserved
+        for load in self.loads:
+            load.is_reserved = load in reserved
+
+    def set_exclusion(self, load: EngineLoad, tenants: tuple[str, ...], call_count: int) -> None:
+        if tenants != load.excluded_tenants:
+            self._excluded_tenants = None
+        load.excluded_tenants, load.excluded_count = tenants, call_count
+
     def update_least_loaded(self) -> None:
+        self._least_loaded_by_group.clear()
         self.least_loaded = min(self.loads, key=attrgetter("step_s"), default=None)
         self.has_slow_links = any(map(attrgetter("handle.has_slow_link"), self.loads))
 
@@ -264,49 +303,50 @@ class EnginePool:
         return max(fastest_s, load.step_s + load.predict_decode_s(context_tokens))
 
     def is_eligible(self, call: OpenCall, load: EngineLoad) -> bool:
-        return not self._is_restricted(call) or load in self.list_eligible(call)
-
-    def _is_restricted(self, call: OpenCall) -> bool:
-        """Return whether some engine cannot run `call`, or has failed it before."""
-        return (
-            call.prompt_tokens >= self._min_context_tokens
-            or call.min_context_tokens > 0
-            or call.avoided_engines != ()
-            or call.record.variant != ""
-        )
+        return load in self.index.find_group(call).members
 
     def list_eligible(self, call: OpenCall) -> list[EngineLoad]:
-        """Return the engines for `call`. If none can hold it, any may report that to the client."""
-        if not self._is_restricted(call):
-            return self.loads
-        loads = self.loads
-        if variant := call.record.variant:
-            loads = [load for load in loads if variant in load.spec.variants] or loads
-        loads = [
-            load
-            for load in loads
-            if call.min_context_tokens < (load.spec.context_tokens or math.inf)
-        ] or loads
-        tokens = max(call.prompt_tokens, call.min_context_tokens)
-        loads = [load for load in loads if tokens < get_context_limit(load.spec)] or loads
-        return [load for load in loads if load.spec.name not in call.avoided_engines] or loads
+        return self.index.find_group(call).engines
+
+    def avoids_reserve(self, call: OpenCall) -> bool:
+        """Return whether `call` has enough other engines to leave the reserved ones alone."""
+        if not self.reserved:
+            return False
+        members = self.index.find_group(call).members
+        return len(members.intersection(self.reserved)) <= MAX_RESERVED_SHARE * len(members)
+
+    def is_open_to(self, call: OpenCall, load: EngineLoad) -> bool:
+        """Return whether the eligible `load` keeps its capacity for no other kind of call."""
+        return not (load.excludes_call(call) or (load.is_reserved and self.avoids_reserve(call)))
+
+    def find_least_loaded(self, call: OpenCall) -> EngineLoad | None:
+        """Return the eligible engine outside a reserve with the shortest steps in this pass."""
+        group = self.index.find_group(call)
+        if group is self.index.all and not self.reserved:
+            return self.least_loaded
+        if (load := self._least_loaded_by_group.get(group)) is None:
+            avoids_reserve = self.avoids_reserve(call)
+            load = min(group.engines, key=lambda x: (x.is_reserved and avoids_reserve, x.step_s))
+            self._least_loaded_by_group[group] = load
+        return load
 
     def get_restriction(self, call: OpenCall) -> Restriction:
-        loads = [load for load in self.list_eligible(call) if not load.excludes_call(call)]
-        if not loads:
-            return NO_ENGINES
-        return () if len(loads) == len(self.loads) else tuple(load.spec.name for load in loads)
+        if self._excluded_tenants is None:
+            self._excluded_tenants = set().union(*(load.excluded_tenants for load in self.loads))
+        requirement = self.index.get_requirement(call)
+        if self.index.get_group(requirement) is self.index.all:
+            requirement = NO_REQUIREMENT
+        is_excluded = is_call_excluded(call, self._excluded_tenants)
+        return Restriction(requirement, call.program.tenant if is_excluded else None)
 
     def sample_candidates(self, call: OpenCall) -> list[EngineLoad]:
         """Return the next eligible engines in rotation, and the least loaded one."""
-        loads = self.list_eligible(call)
-        if len(loads) <= CANDIDATE_COUNT or loads is not self.loads:
-            return loads
-        self._cursor = start = (self._cursor + CANDIDATE_COUNT) % len(loads)
-        candidates = loads[start : start + CANDIDATE_COUNT]
-        candidates += loads[: CANDIDATE_COUNT - len(candidates)]
-        if self.least_loaded is not None:
-            candidates.append(self.least_loaded)
+        group = self.index.find_group(call)
+        if len(group.engines) <= CANDIDATE_COUNT:
+            return group.engines
+        candidates = group.sample_engines(CANDIDATE_COUNT)
+        if (load := self.find_least_loaded(call)) is not None:
+            candidates.append(load)
         return candidates
 
     def apply_changes(self) -> None:
@@ -314,8 +354,8 @@ class EnginePool:
             load.is_usable, self.by_name[load.spec.name] = True, load
         self.loads += self.added_loads
         self.added_loads.clear()
+        self.index, self._excluded_tenants = self.index.update_engines(self.loads), None
         specs = [load.spec for load in self.loads]
-        self._min_context_tokens = min(map(get_context_limit, specs), default=0)
         measured_specs = [spec for spec in specs if spec.confidence] or specs
         self._measured_terms = list(map(_compute_step_terms, measured_specs))
         fastest_terms = tuple(map(min, zip(*self._measured_terms, strict=True)))

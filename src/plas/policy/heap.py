@@ -1,10 +1,12 @@
 """A priority queue from which any item can be removed."""
 
 import heapq
-from collections.abc import Callable
+import math
+from collections.abc import Callable, Container
 from typing import Generic, TypeVar
 
 ItemT = TypeVar("ItemT")
+GroupT = TypeVar("GroupT")
 
 
 class KeyedHeap(Generic[ItemT]):
@@ -54,3 +56,52 @@ class KeyedHeap(Generic[ItemT]):
                 break
             self.push(item, key)
         return item
+
+
+class GroupedHeap(Generic[GroupT, ItemT]):
+    """A heap whose reader can skip whole groups of items, at a constant cost per group."""
+
+    def __init__(self) -> None:
+        self.heaps: dict[GroupT, KeyedHeap[ItemT]] = {}
+        """None of them is empty."""
+        self._groups: KeyedHeap[GroupT] = KeyedHeap()
+        """Each has at most the key of its first item."""
+        self._skipped_groups: list[GroupT] = []
+
+    def __bool__(self) -> bool:
+        return bool(self.heaps)
+
+    def push(self, group: GroupT, item: ItemT, key: float) -> None:
+        if (heap := self.heaps.get(group)) is None:
+            heap = self.heaps[group] = KeyedHeap()
+        heap.push(item, key)
+        if group not in self._groups:
+            self._groups.push(group, -math.inf)
+        elif key < self._groups.get_key(group):
+            self._groups.push(group, key)
+
+    def pop(self, group: GroupT, item: ItemT) -> float:
+        """Remove `item`, and return its key."""
+        key = (heap := self.heaps[group]).get_key(item)
+        heap.discard(item)
+        if not heap:
+            del self.heaps[group]
+            self._groups.discard(group)
+        return key
+
+    def peek(self, skipped: Container[GroupT]) -> ItemT | None:
+        """Return the first item of the other groups. `skipped` may only grow, or become empty."""
+        while not skipped and self._skipped_groups:
+            if (restored := self._skipped_groups.pop()) in self.heaps:
+                self._groups.push(restored, -math.inf)
+        while (group := self._groups.peek_current(self._get_first_key)) is not None:
+            if group not in skipped:
+                return self.heaps[group].peek()
+            self._groups.discard(group)
+            self._skipped_groups.append(group)
+        return None
+
+    def _get_first_key(self, group: GroupT) -> float:
+        item = self.heaps[group].peek()
+        assert item is not None
+        return self.heaps[group].get_key(item)

@@ -59,22 +59,34 @@ class Policy(Protocol):
         """Return the interactive and the batch slots by which shared engines are divided."""
 
     def check_admission(
-        self, tenant: str, is_retry: bool, now: float, is_batch: bool = False
+        self,
+        tenant: str,
+        is_retry: bool,
+        now: float,
+        is_batch: bool = False,
+        call: OpenCall | None = None,
     ) -> Rejection | None:
         """Return None to accept a new program. `is_retry` says that it was rejected before.
 
         The shard polls for waiting batch programs, so a check with `is_batch` changes no state.
+        `call` is its first call in this model. Without it, every engine counts as eligible.
         """
 
     def record_admission(self, tenant: str, is_retry: bool, is_batch: bool = False) -> None:
         """Every model that the new program is expected to use has accepted it."""
 
     def check_call(
-        self, member: PoolMember, prompt_tokens: int, now: float, is_batch: bool = False
+        self,
+        member: PoolMember,
+        prompt_tokens: int,
+        now: float,
+        is_batch: bool = False,
+        call: OpenCall | None = None,
     ) -> float | None:
         """Return None to admit a further call of an admitted program, or else the retry delay.
 
         `prompt_tokens` lacks the outputs of the calls that the call extends and that are not final.
+        Without `call`, every engine counts as eligible.
         """
 
     def set_tenants(self, tenants: Mapping[str, TenantSettings]) -> None:

@@ -1,6 +1,7 @@
 """Where a runnable call goes, and whether it must wait in the shard's queue instead."""
 
 import math
+from collections.abc import Container
 from typing import ClassVar
 
 import msgspec
@@ -107,7 +108,7 @@ class Placement:
         if load.handle.has_slow_link and self._list_spare_engines(call, priority_class):
             return False
         tokens = call.prompt_tokens
-        if is_worth_moving(load, self._pool.least_loaded, tokens):
+        if is_worth_moving(load, self._pool.find_least_loaded(call), tokens):
             return False
         load_tokens = (
             load.foreground_tokens if priority_class is FOREGROUND else load.context_tokens
@@ -130,7 +131,7 @@ class Placement:
             and not (cached.handle.has_slow_link and self._list_spare_engines(call, priority_class))
             and _follows_siblings(call, cached)
             and has_slot(call, cached, priority_class)
-            and not is_worth_moving(cached, self._pool.least_loaded, call.prompt_tokens)
+            and not is_worth_moving(cached, self._pool.find_least_loaded(call), call.prompt_tokens)
         ):
             return cached
         deadline_load = (
@@ -155,13 +156,10 @@ class Placement:
         return best
 
     def select_for_promotion(
-        self, call: OpenCall, cached: EngineLoad | None, free_before: float
+        self, call: OpenCall, cached: EngineLoad | None, loads: Container[EngineLoad]
     ) -> EngineLoad:
-        """Choose among the engines whose earlier promoted calls end before `free_before`."""
-        loads = self._pool.list_eligible(call)
-        free_loads = [load for load in loads if load.promotions_end_at < free_before]
-        if not free_loads:
-            return min(loads, key=lambda load: load.promotions_end_at)
+        """Choose among `loads`, of which at least one must be eligible."""
+        free_loads = [load for load in self._pool.list_eligible(call) if load in loads]
         free_loads = [load for load in free_loads if not load.blocked_s] or free_loads
         if cached is not None and cached in free_loads and not self.can_move_contexts:
             return cached
@@ -169,8 +167,7 @@ class Placement:
 
     def update_engines(self, now: float) -> None:
         """Called after each change of the engines, and every few seconds."""
-        for load in self._pool.loads:
-            load.is_reserved = False
+        self._pool.set_reserved([])
 
     def passes_queue(self, call: OpenCall, priority: Priority) -> bool:
         """Return whether the new `call` may bind while earlier calls of its class wait."""
@@ -258,13 +255,17 @@ class Placement:
         """Return the start of the prompt of `call` that each engine probably holds."""
         if cached is not None and self._pool.is_eligible(call, cached):
             return {cached: Copy(call.parent_tokens or call.prompt_tokens, now)}
-        return {} if call.parent_tokens else self._prefixes.match_prompt(call.prompt)[0]
+        if call.parent_tokens:
+            return {}
+        members = self._pool.index.find_group(call).members
+        copies = self._prefixes.match_prompt(call.prompt)[0]
+        return {load: copy for load, copy in copies.items() if load in members}
 
     def _list_candidates(
         self, call: OpenCall, matches: Copies, priority_class: PriorityClass
     ) -> list[EngineLoad]:
-        pool = self._pool
-        holders = [load for load in matches if load.is_usable and pool.is_eligible(call, load)]
+        pool, members = self._pool, self._pool.index.find_group(call).members
+        holders = [load for load in matches if load in members]
         if pool.has_slow_links and (spare_loads := self._list_spare_engines(call, priority_class)):
             return [load for load in holders if not load.handle.has_slow_link] + spare_loads
         return holders + pool.sample_candidates(call)
@@ -281,6 +282,7 @@ class Placement:
             load
             for load in self._pool.list_eligible(call)
             if not load.handle.has_slow_link
+            and self._pool.is_open_to(call, load)
             and load.step_s < target * load.overhead_s
             and self._has_capacity(call, load, priority_class)
         ]

@@ -33,7 +33,8 @@ from plas.policy.promotion import (
     PromotionQueue,
     estimate_overflow_us,
 )
-from plas.policy.slots import SLOT_TOKENS, ActiveSlots, count_slots
+from plas.policy.restricted_slots import RestrictedSlots
+from plas.policy.slots import FREE_SLOT_RATIO, RETRY_AFTER_S, SLOT_TOKENS, ActiveSlots, count_slots
 from plas.policy.spare_placement import SparePlacement
 from plas.policy.store_model import find_tiers
 from plas.policy.tiers import TieredPlacement
@@ -44,6 +45,7 @@ from plas.protocol.engines import (
     Finished,
     compute_fraction,
 )
+from plas.protocol.priority import EXCESS
 from plas.protocol.settings import Limits, PolicySettings, TenantSettings
 
 SCHEDULE_INTERVAL_S = 0.4
@@ -61,8 +63,9 @@ class PlasPolicy:
         self._pool = EnginePool()
         self._contexts = ContextTracker(self._pool)
         self._slots = ActiveSlots(limits)
+        self._restricted_slots = RestrictedSlots(self._pool, limits)
         self._promotions = PromotionQueue(
-            self._build_costs(), self._slots, settings.promotion_threshold_s
+            self._build_costs(), self._pool, self._slots, settings.promotion_threshold_s
         )
         self._queue = CallQueue(self._promotions)
         self._monitor = LoadMonitor(PlasParameters(), settings.get_drain_time_s())
@@ -85,7 +88,7 @@ class PlasPolicy:
             self._spare_placement,
         )
         self._configure(Placement)
-        self._next_schedule_at = -math.inf
+        self._next_schedule_at = self._next_returns_at = -math.inf
         self._claimed_counts = 0.0, 0.0
 
     def add_engine(self, engine: EngineHandle, now: float) -> None:
@@ -112,7 +115,7 @@ class PlasPolicy:
         load.blocked_s, load.output_tokens = status.blocked_s, status.output_tokens
         exclusion = status.excluded_tenants, status.excluded_count
         if exclusion != (load.excluded_tenants, load.excluded_count):
-            load.excluded_tenants, load.excluded_count = exclusion
+            self._pool.set_exclusion(load, *exclusion)
             self._next_schedule_at = now
         for owner in status.evicted_programs:
             self._contexts.record_eviction(load, owner)
@@ -145,21 +148,28 @@ class PlasPolicy:
         self._apply_shares()
 
     def check_admission(
-        self, tenant: str, is_retry: bool, now: float, is_batch: bool = False
+        self,
+        tenant: str,
+        is_retry: bool,
+        now: float,
+        is_batch: bool = False,
+        call: OpenCall | None = None,
     ) -> Rejection | None:
+        has_slots = call is None or self._restricted_slots.has_slots(call, FREE_SLOT_RATIO / 2)
         if is_batch:
             is_paused = self._spare_placement.has_interactive_backlog()
-            return self._batch_admission.check_new_program(tenant, is_paused)
+            return self._batch_admission.check_new_program(tenant, is_paused or not has_slots)
         state = self._tenants.ensure_tenant(tenant)
         if self._promotions.costs.shard_count > 1:
             self._admission.total_speed = self._predict_speed()
         rejection = self._slots.check_new_program(state, now)
-        is_above_share = self._monitor.shares.is_above_share(state, is_young=False)
-        has_long_outputs = self._monitor.shares.has_long_outputs(state)
-        rejection = rejection or self._admission.check_excess(
-            state, is_above_share, has_long_outputs
-        )
-        rejection = rejection or self._admission.check_new_program(state, is_retry, now)
+        if not has_slots:
+            rejection = rejection or Rejection("active_programs", RETRY_AFTER_S)
+        if rejection is None and not self._has_spare_engine(call):
+            is_above_share = self._monitor.shares.is_above_share(state, is_young=False)
+            has_long_outputs = self._monitor.shares.has_long_outputs(state)
+            rejection = self._admission.check_excess(state, is_above_share, has_long_outputs)
+            rejection = rejection or self._admission.check_new_program(state, is_retry, now)
         if rejection is not None and not is_retry:
             self._monitor.demand.rejected_count += 1
         return rejection
@@ -172,8 +182,15 @@ class PlasPolicy:
         self._monitor.demand.admitted_count += 1
 
     def check_call(
-        self, member: PoolMember, prompt_tokens: int, now: float, is_batch: bool = False
+        self,
+        member: PoolMember,
+        prompt_tokens: int,
+        now: float,
+        is_batch: bool = False,
+        call: OpenCall | None = None,
     ) -> float | None:
+        if call is not None and not self._restricted_slots.has_slots(call, FREE_SLOT_RATIO):
+            return RETRY_AFTER_S
         state = None if member.policy_state is None else get_program_state(member)
         if state is None or not state.call_count:
             if state is not None and not member.open_call_count:
@@ -220,6 +237,7 @@ class PlasPolicy:
         self._pool.count_call(call, -1)
         if not state.call_count:
             self._slots.remove_program(member.tenant, state.max_slot_count, state.is_batch)
+            self._restricted_slots.remove_program(state)
         if engine is None:
             self._queue.remove_call(call)
             state.next_promotion_at = min(state.next_promotion_at, now)
@@ -234,7 +252,7 @@ class PlasPolicy:
         if has_store:
             self._contexts.expire_idle(now)
         had_no_slot = load.call_count + load.spare_call_count + 1 >= load.slot_count
-        if had_no_slot or (has_store and self._queue.call_count):
+        if had_no_slot or (self._queue.call_count and (has_store or not load.calls)):
             self._next_schedule_at = now
         if report is None or report.outcome != "completed":
             self._binder.handle_incomplete_attempt(call, report, now)
@@ -253,7 +271,8 @@ class PlasPolicy:
         had_calls = self._queue.call_count > 0
         if self._pool.loads:
             self._binder.serve_queues(now)
-        if not had_calls:
+        if not had_calls and now >= self._next_returns_at:
+            self._next_returns_at = now + SCHEDULE_INTERVAL_S / 2
             for engine, command in plan_returns(self._pool, self._parameters.restore_watermark):
                 self._dispatcher.send_command(engine, command)
         if self._pool.call_count < len(self._pool.loads):
@@ -264,6 +283,7 @@ class PlasPolicy:
 
     def get_worst_case_bound_s(self, prompt_tokens: int | None = None) -> float:
         prompt_tokens = prompt_tokens or self._limits.context_tokens
+        self._slots.restricted_slots_per_speed = self._restricted_slots.compute_slots_per_speed()
         bound_s = self._promotions.costs.compute_bound_s(self._settings, self._slots, prompt_tokens)
         return bound_s + self._pool.bound_slot_wait_s()
 
@@ -350,6 +370,23 @@ class PlasPolicy:
             speed += load.spec.speed * max(fraction, share.fraction)
         return speed or self._admission.total_speed
 
+    def _has_spare_engine(self, call: OpenCall | None) -> bool:
+        """Return whether an engine for `call` is idle, or has capacity that no backlog can use."""
+        if call is None:
+            return False
+        pool, queue = self._pool, self._queue
+        loads = pool.list_eligible(call)
+        spare_loads = [load for load in loads if not (load.call_count or load.spare_call_count)]
+        has_backlog = queue.call_count or queue.has_calls(EXCESS)
+        if has_backlog and not pool.index.is_uniform(self._limits.context_tokens):
+            spare_loads += (
+                load
+                for load in queue.list_unclaimed_engines(pool.index, loads)
+                if load.call_count < load.slot_count
+                and load.context_tokens * load.token_share < self._parameters.pause_watermark
+            )
+        return any(pool.is_open_to(call, load) for load in spare_loads)
+
     def _count_engines(self) -> float:
         return sum(load.fraction for load in self._pool.loads) or 1.0
 
@@ -372,6 +409,7 @@ class PlasPolicy:
         state.call_count += 1
         if (token_count := call.prompt_tokens + call.record.output_tokens) > SLOT_TOKENS:
             self._raise_slots(call.member, count_slots(token_count))
+        self._restricted_slots.add_call(call, state)
         self._pool.count_call(call, 1)
         return state
 
@@ -386,6 +424,7 @@ class PlasPolicy:
 
     def _measure_load(self, now: float) -> None:
         self._batch_admission.expire_admissions()
+        self._slots.restricted_slots_per_speed = self._restricted_slots.compute_slots_per_speed()
         self._monitor.measure_load(sum(map(estimate_overflow_us, self._pool.loads)), now)
         if not self._queue.call_count and self._admission.has_light_load():
             self._tenants.clear_pending_service()

@@ -20,6 +20,8 @@ PREFIX_GROWTH = 1.25
 """A prompt is indexed at a few message boundaries, each at least this much deeper than the last."""
 LAST_MESSAGE_COUNT = 8
 """It is also indexed after each of its last messages, where a later prompt most often diverges."""
+PART_GROWTH = 1.05
+"""Contexts that share a prefix share its parts, except for at most 5% of it."""
 ENTRIES_PER_ENGINE = 2048
 
 
@@ -45,6 +47,21 @@ def _list_prefixes(prompt: bytes) -> list[tuple[int, int]]:
         deeper_index = bisect_left(totals, totals[index] * PREFIX_GROWTH)
         index = min(deeper_index, max(index + 1, first_of_last))
     return prefixes
+
+
+def list_prefix_parts(prompt: bytes) -> list[tuple[int, int, int]]:
+    """Divide `prompt` at points that depend only on what precedes them.
+
+    Return for each part the hash of the prefix that it ends, and its first and last token count.
+    """
+    totals = list(accumulate(list_token_counts(prompt)))
+    parts, view, start_tokens = [], memoryview(prompt), 0
+    index = bisect_left(totals, MIN_PREFIX_TOKENS)
+    while index < len(totals):
+        prefix_hash = xxh3_64_intdigest(view[: (index + 1) * SEGMENT_BYTES])
+        parts.append((prefix_hash, start_tokens, start_tokens := totals[index]))
+        index = bisect_left(totals, start_tokens * PART_GROWTH)
+    return parts
 
 
 class PrefixIndex:

@@ -4,16 +4,16 @@ docs/scheduling.md has the proof. Costs are seconds on an engine of speed 1.
 """
 
 import math
-from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 
 import msgspec
 
 from plas.policy.batching import MIN_ATTEMPT_S, PROMOTION_QUANTUM_TOKENS, BatchParameters
 from plas.policy.contexts import get_program_state
-from plas.policy.engines import EngineLoad, get_context_limit
+from plas.policy.eligibility import Requirement
+from plas.policy.engines import EngineLoad, EnginePool, get_context_limit
 from plas.policy.heap import KeyedHeap
-from plas.policy.slots import SLOT_TOKENS, ActiveSlots, count_slots
+from plas.policy.slots import OUTPUT_ALLOWANCE, SLOT_TOKENS, ActiveSlots, count_slots
 from plas.policy.views import OpenCall
 from plas.protocol.cost_model import MAX_STEP_TOKENS, PS_PER_S
 from plas.protocol.engines import TRANSFER_TIMEOUT_S, WHOLE_ENGINE, EngineShare, EngineSpec
@@ -23,9 +23,6 @@ SMALL_CALL_TOKENS = 2048 + 2 * PROMOTION_QUANTUM_TOKENS
 """A promoted call with a context up to this size overtakes larger ones."""
 MAX_OVERTAKING_SHARE = 0.4
 """Small calls that overtake larger ones use at most this share of the engines' time."""
-OUTPUT_ALLOWANCE = 0.1
-"""The bound allows for this share of the slots beyond the limit. Admission knows only prompts, and
-outputs enlarge the contexts afterwards."""
 LONG_OUTPUT_TOKENS = 4 * PROMOTION_QUANTUM_TOKENS
 RESUMED_TIME_RATIO = 2.75
 """A promoted call that resumes a long output reserves up to this multiple of its cost. Its engine
@@ -58,7 +55,10 @@ def estimate_overflow_us(load: EngineLoad) -> float:
     occupancy = (tokens + share.other_tokens - share.other_spare_tokens) * load.token_share
     if not call_count or occupancy <= 1:
         return 0.0
-    call_us = estimate_promotion_us(load.spec, tokens // call_count, 0)
+    # The tokens include idle contexts, which no bound call has to recompute.
+    max_tokens = max((call.prompt_tokens for call in load.calls), default=0)
+    call_tokens = min(tokens // call_count, max_tokens, get_context_limit(load.spec))
+    call_us = estimate_promotion_us(load.spec, call_tokens, 0)
     return call_count * (1 - 1 / occupancy) * call_us
 
 
@@ -107,13 +107,10 @@ class PromotionCosts:
         """The most shards that share one of the engines."""
         self._equal_engine_count = sum(1 / share.shard_count for share in shares)
         self._other_batch_count = sum(s.other_batch_slot_count / s.shard_count for s in shares)
-        self._speeds: dict[int, list[float]] = defaultdict(lambda: [0.0, 0.0])
-        """By context length, the shard's speed with its fractions, and with equal fractions."""
-        for spec, share in zip(self._specs, shares, strict=True):
-            speeds = self._speeds[min(self._context_tokens, get_context_limit(spec))]
-            speeds[0] += spec.speed * share.fraction
-            speeds[1] += spec.speed / share.shard_count
-        self.total_speed = sum(speed for speed, _ in self._speeds.values())
+        pairs = list(zip(self._specs, shares, strict=True))
+        self.total_speed = sum(spec.speed * share.fraction for spec, share in pairs)
+        self._equal_speed = sum(spec.speed / share.shard_count for spec, share in pairs)
+        """The shard's speed with equal fractions."""
 
     def compute_cost_s(self, prompt_tokens: int) -> float:
         """Return the most engine time that a cold prefill and one quantum of output can take."""
@@ -144,7 +141,7 @@ class PromotionCosts:
         """Return the longest wait for a token of a program with calls up to `prompt_tokens`."""
         threshold_s = settings.promotion_threshold_s
         max_cost_s = self.compute_cost_s(self._context_tokens)
-        all_calls_s = self._compute_slots_per_speed(slots, prompt_tokens) * self.slot_cost_s
+        all_calls_s = self._compute_slots_per_speed(slots) * self.slot_cost_s
         # On a fraction of an engine, one earlier call can take as long as all calls do.
         earlier_call_s = all_calls_s if self.shard_count > 1 else 0.0
         small_calls_s = self._compute_small_calls_s(slots)
@@ -157,25 +154,24 @@ class PromotionCosts:
         engine_s = (self.shard_count * max_cost_s + self._compute_residual_s()) / self._min_speed
         return wait_s + MIN_ATTEMPT_S + 2 * DISPATCH_WINDOW_S + paced_s + engine_s
 
-    def _compute_slots_per_speed(self, slots: ActiveSlots, prompt_tokens: int) -> float:
-        """Return the most slots in use, over the speed of the engines that hold the prompt.
+    def _compute_slots_per_speed(self, slots: ActiveSlots) -> float:
+        """Return the most slots in use over the engines' speed, with those of restricted calls.
 
-        All of the calls ahead can need those engines. A fraction follows its shard's slots, so the
-        worst case is that all shards of an engine are full, and have equal fractions.
+        A fraction follows its shard's slots, so the worst case is that all shards of an engine are
+        full, and have equal fractions.
         """
         slot_count = (1 + OUTPUT_ALLOWANCE) * slots.get_engine_limit() * self._equal_engine_count
         slot_count += count_slots(self._context_tokens) + (self.shard_count > 1)
         slot_count += slots.batch_count + self._other_batch_count
-        min_tokens = min(prompt_tokens + 1, max(self._speeds))
-        speeds = (item for tokens, item in self._speeds.items() if tokens >= min_tokens)
-        speed, equal_speed = map(sum, zip(*speeds, strict=True))
-        return float(max(slot_count / equal_speed, slots.used_count / speed))
+        slots_per_speed = max(slot_count / self._equal_speed, slots.used_count / self.total_speed)
+        return slots_per_speed + slots.restricted_slots_per_speed
 
     def _compute_small_calls_s(self, slots: ActiveSlots) -> float:
         """Return the time of one small call of every program."""
         count_per_speed = slots.get_max_programs() / self.total_speed
+        count_per_speed += slots.restricted_slots_per_speed
         if self.shard_count > 1:
-            count_per_speed = self._compute_slots_per_speed(slots, 0)
+            count_per_speed = self._compute_slots_per_speed(slots)
         return count_per_speed * self._small_cost_s
 
     def _compute_residual_s(self) -> float:
@@ -195,54 +191,98 @@ def _get_program_wait_start(call: OpenCall) -> float:
     return max(call.wait_started_at, promoted_at)
 
 
-class PromotionQueue:
-    """Serves the programs that have waited for the threshold, and then the calls, longest first.
+class _WaitingCalls:
+    """The promoted calls with one `Requirement`."""
 
-    A program's wait restarts at each of its promotions. It therefore passes another waiting program
-    at most once, however many calls it has.
-    """
-
-    def __init__(self, costs: PromotionCosts, slots: ActiveSlots, threshold_s: float) -> None:
-        self.costs = costs
-        """The owner keeps this current."""
-        self._slots = slots
-        self._threshold_s = threshold_s
-        self._peak_slot_count = 0.0
-        """The most slots in use since the queue was last empty."""
-        self._by_call_wait: KeyedHeap[OpenCall] = KeyedHeap()
+    def __init__(self) -> None:
+        self.by_call_wait: KeyedHeap[OpenCall] = KeyedHeap()
         self._by_program_wait: KeyedHeap[OpenCall] = KeyedHeap()
         self._small_calls: KeyedHeap[OpenCall] = KeyedHeap()
 
-    def __len__(self) -> int:
-        return len(self._by_call_wait)
-
     def add_call(self, call: OpenCall) -> None:
-        earlier_peak = self._peak_slot_count if self else 0.0
-        self._peak_slot_count = max(earlier_peak, self._slots.used_count)
-        self._by_call_wait.push(call, call.wait_started_at)
+        self.by_call_wait.push(call, call.wait_started_at)
         self._by_program_wait.push(call, _get_program_wait_start(call))
         if call.prompt_tokens + call.record.output_tokens <= SMALL_CALL_TOKENS:
             self._small_calls.push(call, _get_program_wait_start(call))
 
     def remove_call(self, call: OpenCall) -> None:
-        for heap in (self._by_call_wait, self._by_program_wait, self._small_calls):
+        for heap in (self.by_call_wait, self._by_program_wait, self._small_calls):
             heap.discard(call)
 
-    def select_call(self, now: float) -> tuple[OpenCall, float]:
-        """Return the next call, which the caller removes, and the engine time to reserve for it."""
-        slots, costs, threshold_s = self._slots, self.costs, self._threshold_s
-        wait_s = costs.compute_overtaking_wait_s(threshold_s, slots)
-        small_call = self._small_calls.peek_current(_get_program_wait_start, now - wait_s)
-        call = (
-            small_call
-            or self._by_program_wait.peek_current(_get_program_wait_start, now - threshold_s)
-            or self._by_call_wait.peek()
-        )
+    def get_first(self, small_before: float, due_before: float) -> tuple[int, float, OpenCall]:
+        """Return the rank of the first call, which is 0 if it overtakes, its key, and the call."""
+        heaps = (self._small_calls, small_before), (self._by_program_wait, due_before)
+        for rank, (heap, max_key) in enumerate(heaps):
+            if (call := heap.peek_current(_get_program_wait_start, max_key)) is not None:
+                return rank, heap.get_key(call), call
+        call = self.by_call_wait.peek()
         assert call is not None
+        return len(heaps), self.by_call_wait.get_key(call), call
+
+
+class PromotionQueue:
+    """Serves the programs that have waited for the threshold, and then the calls, longest first.
+
+    A program's wait restarts at each of its promotions. It therefore passes another waiting program
+    at most once, however many calls it has. A call keeps its position while its engines are busy.
+    """
+
+    def __init__(
+        self, costs: PromotionCosts, pool: EnginePool, slots: ActiveSlots, threshold_s: float
+    ) -> None:
+        self.costs = costs
+        """The owner keeps this current."""
+        self._pool = pool
+        self._slots = slots
+        self._threshold_s = threshold_s
+        self._peak_slot_count = 0.0
+        """The most slots in use since the queue was last empty."""
+        self._waiting: dict[Requirement, _WaitingCalls] = {}
+        self._requirements: dict[OpenCall, Requirement] = {}
+
+    def __len__(self) -> int:
+        return len(self._requirements)
+
+    def list_requirements(self) -> list[Requirement]:
+        return list(self._waiting)
+
+    def add_call(self, call: OpenCall) -> None:
+        earlier_peak = self._peak_slot_count if self else 0.0
+        self._peak_slot_count = max(earlier_peak, self._slots.used_count)
+        self._requirements[call] = requirement = self._pool.index.get_requirement(call)
+        self._waiting.setdefault(requirement, _WaitingCalls()).add_call(call)
+
+    def remove_call(self, call: OpenCall) -> None:
+        if (requirement := self._requirements.pop(call, None)) is not None:
+            self._waiting[requirement].remove_call(call)
+            if not self._waiting[requirement].by_call_wait:
+                del self._waiting[requirement]
+
+    def select_call(self, free_loads: Set[EngineLoad], now: float) -> tuple[OpenCall, float] | None:
+        """Return the next call for one of `free_loads`, and the engine time to reserve for it.
+
+        The caller removes the call.
+        """
+        slots, costs, index = self._slots, self.costs, self._pool.index
+        small_before = now - costs.compute_overtaking_wait_s(self._threshold_s, slots)
+        while True:
+            firsts = [
+                calls.get_first(small_before, now - self._threshold_s)
+                for requirement, calls in self._waiting.items()
+                if not free_loads.isdisjoint(index.get_group(requirement).members)
+            ]
+            if not firsts:
+                return None
+            rank, _, call = min(firsts, key=lambda first: first[:2])
+            if self._requirements[call] == index.get_requirement(call):
+                break
+            self.remove_call(call)  # The context lengths have changed.
+            self.add_call(call)
         context_tokens = call.prompt_tokens + call.record.output_tokens
         cost_s = costs.compute_cost_s(context_tokens)
-        is_resumed = small_call is None and call.record.output_tokens >= LONG_OUTPUT_TOKENS
-        if not is_resumed or costs.shard_count > 1:  # Other shards can take the unused slots.
+        is_resumed = rank > 0 and call.record.output_tokens >= LONG_OUTPUT_TOKENS
+        # Other shards can take the unused slots, and those of other engines give this call no time.
+        if not is_resumed or costs.shard_count > 1 or index.find_group(call) is not index.all:
             return call, cost_s
         # The bound allows time for all slots, so the calls can share that of the unused ones.
         spare_ratio = max(slots.get_limit() / self._peak_slot_count, 1)

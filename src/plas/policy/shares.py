@@ -16,7 +16,8 @@ YOUNG_LOAD = 0.5
 BURST_S = 2.0
 """A tenant floods once its backlog in the fluid queue exceeds this much of the engines' time."""
 MIN_PROGRAM_COUNT = 8
-"""A flood has this many new programs per minute. Fewer, however large, soon lose their priority."""
+"""A flood has this many young programs per minute, whenever they were admitted. Fewer, however
+large, soon lose their priority."""
 MIN_SHARE = 0.45
 MIN_QUEUED_COUNT = 64
 """It also has this share of all new programs or of all service, or this many young calls queued per
@@ -111,7 +112,7 @@ class TenantShares:
 
     def _is_dominant(self, tenant: Tenant) -> bool:
         """During a flood, all tenants beyond their part rank alike."""
-        return tenant.admitted_count >= MIN_PROGRAM_COUNT and (
+        return max(tenant.admitted_count, tenant.young_program_count) >= MIN_PROGRAM_COUNT and (
             self._has_flood
             or self._tenants.compute_share(tenant) >= MIN_SHARE
             or tenant.queued_young_count >= MIN_QUEUED_COUNT * self.total_speed

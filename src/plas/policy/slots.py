@@ -21,6 +21,9 @@ MIN_SLOT_RATIO = 0.25
 burst that fills the slots before it has any usage therefore does not reject a small tenant."""
 BATCH_SLOT_SHARE = 0.5
 """Batch programs have this share of the limit in addition, and new ones get up to half of it."""
+OUTPUT_ALLOWANCE = 0.1
+"""The bound allows for this share of the slots beyond the limit. Admission knows only prompts, and
+outputs enlarge the contexts afterwards."""
 RETRY_AFTER_S = 15.0
 
 _SLOT_PREFILL_PS = DEFAULT_COST_MODEL.compute_prefill_ps(0, SLOT_TOKENS)
@@ -59,6 +62,8 @@ class ActiveSlots:
         self.used_count = 0.0
         self.batch_count = 0.0
         """The part of `used_count` that batch programs hold, which counts against no other."""
+        self.restricted_slots_per_speed = 0.0
+        """The owner keeps this at `RestrictedSlots.compute_slots_per_speed`."""
         self._program_count = 0
         self._limits = limits
         self._used_by_tenant: dict[tuple[str, bool], float] = {}

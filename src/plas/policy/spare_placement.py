@@ -15,7 +15,7 @@ from plas.policy.parameters import PlasParameters
 from plas.policy.prefix_index import PrefixIndex
 from plas.policy.tenants import RECENT_S, Tenant
 from plas.policy.views import OpenCall
-from plas.protocol.priority import BATCH, EXCESS, Priority, PriorityClass
+from plas.protocol.priority import BACKGROUND, BATCH, EXCESS, FOREGROUND, Priority, PriorityClass
 
 RESERVED_SLOT_SHARE = 1 / 16
 """Streams leave this share of a real server's slots free, because they cannot be aborted."""
@@ -96,7 +96,7 @@ class SparePlacement:
     def has_interactive_backlog(self) -> bool:
         """Return whether the engine time of a new batch program would delay interactive calls."""
         is_long = self._queue.call_count > BACKLOG_QUEUED_COUNT * len(self._pool.loads)
-        return is_long and self._queue.has_unrestricted_calls()
+        return is_long and (self._has_unrestricted_calls() or self._queue.count_skipped_calls() > 0)
 
     def build_priority(self, priority_class: PriorityClass, tenant: Tenant) -> Priority:
         step_ratio, weight = (
@@ -114,13 +114,10 @@ class SparePlacement:
 
     def get_restriction(self, call: OpenCall, cached: EngineLoad | None) -> Restriction:
         """A cached batch call queues for its engine, which can have room for it and no other."""
-        if (
-            call.program.record.is_batch
-            and cached is not None
-            and self._pool.is_eligible(call, cached)
-        ):
-            return (cached.spec.name,)
-        return self._pool.get_restriction(call)
+        restriction = self._pool.get_restriction(call)
+        if call.program.record.is_batch and cached and self._pool.is_eligible(call, cached):
+            return restriction._replace(engine_name=cached.spec.name)
+        return restriction
 
     def place_arrival(
         self, call: OpenCall, cached: EngineLoad | None, priority_class: PriorityClass
@@ -144,7 +141,7 @@ class SparePlacement:
             return None
         pool = self._pool
         matches = {} if call.parent_tokens else self._prefixes.match_prompt(call.prompt)[0]
-        holders = [load for load in matches if load.is_usable and pool.is_eligible(call, load)]
+        holders = [load for load in matches if pool.is_eligible(call, load)]
         best, best_cost_s = None, math.inf
         for load in holders + pool.sample_candidates(call):
             cost_s = load.compute_total_step_s()
@@ -158,9 +155,12 @@ class SparePlacement:
 
     def _must_yield(self, priority_class: PriorityClass) -> bool:
         """Over a store, other calls wait for the cache that these calls hold."""
-        return (self._has_store and self._queue.has_unrestricted_calls()) or (
-            priority_class is BATCH and self._queue.has_calls(EXCESS)
+        return (self._has_store and self._has_unrestricted_calls()) or (
+            priority_class is BATCH and self._queue.has_unrestricted_calls(EXCESS)
         )
+
+    def _has_unrestricted_calls(self) -> bool:
+        return any(map(self._queue.has_unrestricted_calls, (FOREGROUND, BACKGROUND)))
 
     def _compute_intensity(self, priority_class: PriorityClass, tenant: Tenant) -> float:
         if priority_class is BATCH:
@@ -214,7 +214,9 @@ class SparePlacement:
     def _has_capacity(
         self, call: OpenCall, load: EngineLoad, priority_class: PriorityClass, *, is_cached: bool
     ) -> bool:
-        if load.is_reserved or (self._has_store and load.deadline_weight > MAX_DEADLINE_WEIGHT):
+        if not self._pool.is_open_to(call, load) or self._queue.has_skipped_calls(load):
+            return False
+        if self._has_store and load.deadline_weight > MAX_DEADLINE_WEIGHT:
             return False
         share = load.handle.share
         expects_others = bool(self._monitor.tenants.by_name) or share.shard_count > 1
@@ -224,7 +226,7 @@ class SparePlacement:
             int(RESERVED_SLOT_SHARE * load.slot_count) * call.is_streaming, expects_others
         )
         reserved_count *= not load.spec.can_preempt
-        if call_count >= max(load.slot_count - reserved_count, 1) or load.excludes_call(call):
+        if call_count >= max(load.slot_count - reserved_count, 1):
             return False
         if call_count == load.other_call_count + load.other_spare_call_count:
             return True

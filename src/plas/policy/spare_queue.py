@@ -3,7 +3,7 @@
 from collections.abc import Container
 
 from plas.policy.contexts import get_program_state
-from plas.policy.engines import Restriction
+from plas.policy.engines import UNRESTRICTED, Restriction
 from plas.policy.heap import KeyedHeap
 from plas.policy.tenants import Tenant
 from plas.policy.views import OpenCall
@@ -37,13 +37,16 @@ class SpareQueue:
             if not self._heaps[group]:
                 del self._heaps[group]
 
+    def list_restrictions(self) -> list[Restriction]:
+        return [restriction for _, restriction in self._heaps]
+
     def has_less_served_tenant(self, tenant: Tenant) -> bool:
         """Return whether another tenant's call must go before even a cached one of `tenant`."""
         service_us = tenant.compute_weighted_service_us() / CACHED_SERVICE_RATIO
         return any(
             other.compute_weighted_service_us() < service_us
             for other, restriction in self._heaps
-            if not restriction
+            if restriction == UNRESTRICTED
         )
 
     def get_first(self, skipped: Container[Restriction]) -> OpenCall | None:

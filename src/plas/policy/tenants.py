@@ -76,6 +76,8 @@ class Tenant(msgspec.Struct, gc=False, eq=False):
     """The number of its programs in the shard's memory."""
     admitted_count: float = 0.0
     """The number of its new programs, decaying over `RECENT_S`."""
+    young_program_count: float = 0.0
+    """The same for its programs that make young calls, each of which counts once per `RECENT_S`."""
     usage_us: float = 0.0
     usage_count: float = 0.0
     """Its service and the number of its new programs, each decaying over `USAGE_S`."""
@@ -284,6 +286,7 @@ class Tenants:
             load.foreground_us *= recent_decay
             load.rejected_us *= history_decay
             tenant.admitted_count *= recent_decay
+            tenant.young_program_count *= recent_decay
             tenant.recent_us *= share_decay
             tenant.completed_count *= share_decay
             tenant.usage_us *= usage_decay

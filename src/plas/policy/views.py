@@ -80,6 +80,8 @@ class CallRecord(Protocol):
 class OpenCall(Protocol):
     prompt: bytes
     prompt_tokens: int
+    known_prompt_tokens: int
+    """Before `prompt_tokens` is set, the part of it that is known."""
     parent_tokens: int
     """How many of `prompt_tokens` come from an earlier call of the program."""
     stored: StoredContext | None
@@ -92,6 +94,8 @@ class OpenCall(Protocol):
     """The names of the engines on which its latest attempts failed."""
     min_context_tokens: int
     """A server has found the prompt to be longer than this."""
+    overflowed_engines: tuple[str, ...]
+    """The names of the servers without a stated context length that have found it too long."""
     policy_state: object
 
     @property
@@ -102,3 +106,6 @@ class OpenCall(Protocol):
 
     @property
     def record(self) -> CallRecord: ...
+
+    def get_attempt_id(self) -> int | None:
+        """Return None if the call is not bound, or is being aborted."""

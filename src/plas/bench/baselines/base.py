@@ -7,6 +7,7 @@ from operator import attrgetter
 
 import msgspec
 
+from plas.policy.eligibility import EngineIndex
 from plas.policy.interface import Dispatcher, Rejection
 from plas.policy.views import EngineHandle, OpenCall, PoolMember, Program
 from plas.protocol.engines import EngineStatus, Finished
@@ -24,10 +25,6 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
 get_call_count = attrgetter("call_count")
 
 
-def _can_hold(engine: EngineHandle, call: OpenCall) -> bool:
-    return call.min_context_tokens < (engine.spec.context_tokens or math.inf)
-
-
 def _is_first_member(program: Program, member: PoolMember) -> bool:
     """A program counts once toward the limit on live programs, in the model of its first call."""
     return next(iter(program.members.values())) is member
@@ -42,6 +39,8 @@ class BaselinePolicy(ABC):
         self._loads: dict[EngineHandle, EngineLoad] = {}
         self._loads_by_name: dict[str, EngineLoad] = {}
         """A restarted host adds an engine of the same name before the old one is removed."""
+        self._index: EngineIndex[EngineHandle] | None = None
+        """It is None after a change of the engines."""
         self._calls_without_engine: dict[OpenCall, None] = {}
         self._program_count = 0
 
@@ -51,14 +50,17 @@ class BaselinePolicy(ABC):
 
     def add_engine(self, engine: EngineHandle, now: float) -> None:
         self._loads[engine] = self._loads_by_name[engine.spec.name] = EngineLoad(engine)
+        self._index = None
 
     def remove_engine(self, engine: EngineHandle, now: float) -> None:
+        self._index = None
         if self._loads.pop(engine) is self._loads_by_name.get(engine.spec.name):
             del self._loads_by_name[engine.spec.name]
 
     def update_engine(self, engine: EngineHandle, status: EngineStatus, now: float) -> None:
         """No baseline reads the engines' own figures."""
-        return
+        if status.spec is not None:
+            self._index = None
 
     def update_shares(self, engines: Iterable[EngineHandle], now: float) -> None:
         """A baseline uses a shared engine as if it were its own."""
@@ -68,7 +70,12 @@ class BaselinePolicy(ABC):
         return self._program_count, 0.0
 
     def check_admission(
-        self, tenant: str, is_retry: bool, now: float, is_batch: bool = False
+        self,
+        tenant: str,
+        is_retry: bool,
+        now: float,
+        is_batch: bool = False,
+        call: OpenCall | None = None,
     ) -> Rejection | None:
         program_limit = self._limits.live_programs_per_engine * max(len(self._loads), 1)
         return PROGRAM_LIMIT_REJECTION if self._program_count >= program_limit else None
@@ -108,7 +115,12 @@ class BaselinePolicy(ABC):
                 self._route_call(call, now)
 
     def check_call(
-        self, member: PoolMember, prompt_tokens: int, now: float, is_batch: bool = False
+        self,
+        member: PoolMember,
+        prompt_tokens: int,
+        now: float,
+        is_batch: bool = False,
+        call: OpenCall | None = None,
     ) -> float | None:
         return None
 
@@ -148,9 +160,9 @@ class BaselinePolicy(ABC):
         now: float,
         priority: Priority = BACKGROUND_PRIORITY,
     ) -> None:
-        if not _can_hold(engine, call):
-            loads = (load for load in self._loads.values() if _can_hold(load.handle, call))
-            engine = min(loads, key=get_call_count, default=self._loads[engine]).handle
+        self._index = self._index or EngineIndex(self._loads)
+        if engine not in (group := self._index.find_group(call)).members:
+            engine = min(map(self._loads.__getitem__, group.engines), key=get_call_count).handle
         self._loads[engine].call_count += 1
         cached_tokens = call.parent_tokens if call.member.last_engine == engine.spec.name else 0
         prefill_us = engine.spec.cost_model.compute_prefill_us(

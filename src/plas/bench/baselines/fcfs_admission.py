@@ -27,7 +27,12 @@ class StickyAdmissionPolicy(WorkingSetPolicy):
         super().__init__(settings, limits, dispatcher, self._parameters.cache_share)
 
     def check_admission(
-        self, tenant: str, is_retry: bool, now: float, is_batch: bool = False
+        self,
+        tenant: str,
+        is_retry: bool,
+        now: float,
+        is_batch: bool = False,
+        call: OpenCall | None = None,
     ) -> Rejection | None:
         if self._working_sets and self._find_emptiest().free_tokens < 0:
             return Rejection("backlog", self._parameters.retry_after_s)

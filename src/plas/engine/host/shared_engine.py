@@ -111,7 +111,8 @@ class EngineView:
         if isinstance(command, Dispatch):
             self._start_attempt(command, now)
         elif isinstance(command, ReturnCalls):
-            own_ids = [item for item in shared.views_by_attempt if self._owns(item)]
+            ids = shared.views_by_attempt if command.attempt_ids is None else command.attempt_ids
+            own_ids = [item for item in ids if self._owns(item)]
             self._engine.handle_command(replace(command, attempt_ids=own_ids), now)
         elif not isinstance(command, Abort | Grant | SetService | Stream | LoadContext) or (
             self._owns(command.attempt_id)

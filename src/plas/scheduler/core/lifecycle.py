@@ -107,9 +107,8 @@ class Lifecycle:
                 calls += self._terminate_call(call, "cancelled", call.record.cancel_reason, now)
                 continue
             runnable_calls = self._pools[call.member.model].runnable_calls
-            if not call.prompt:
-                runnable_calls.resolve_prompt(call)
-            if error := find_prompt_overflow(call, self._limits):
+            error = None if call.prompt else runnable_calls.resolve_prompt(call)
+            if error := error or find_prompt_overflow(call, self._limits):
                 calls += self._terminate_call(call, "failed", error, now)
             else:
                 runnable_calls.enqueue_call(call, now)
@@ -219,11 +218,7 @@ class Lifecycle:
         """If the prompt overflowed `engine` and a larger one exists, require it and return true."""
         if engine is None or not report.finish_reason.startswith(CONTEXT_OVERFLOW_PREFIX):
             return False
-        engines = self._pools[call.member.model].engines
-        call.min_context_tokens = engine.spec.context_tokens or self._limits.context_tokens
-        if engines.is_context_absent(call.min_context_tokens, call.record.variant):
-            return True
-        return engines.find_max_context_tokens(call.record.variant) > call.min_context_tokens
+        return self._pools[call.member.model].engines.record_overflow(call, engine.spec)
 
     def _withdraw_program(self, program: Program, now: float) -> None:
         """Charge the ceilings, because `program` leaves the shard before the engines report."""

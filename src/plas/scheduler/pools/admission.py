@@ -5,7 +5,7 @@ from collections import OrderedDict
 from plas.policy.interface import Rejection
 from plas.scheduler.pools.pool import ModelPool
 from plas.scheduler.pools.registry import ModelPools
-from plas.scheduler.state.entities import Program
+from plas.scheduler.state.entities import OpenCall, Program
 
 LINK_DURATION_S = 900.0
 """Model seconds for which a program that calls several models links them for its tenant."""
@@ -28,7 +28,12 @@ class PoolAdmission:
             self._link_model(program.tenant, model, now)
 
     def admit_program(
-        self, program: Program, pool: ModelPool, is_retry: bool, now: float
+        self,
+        program: Program,
+        pool: ModelPool,
+        is_retry: bool,
+        now: float,
+        call: OpenCall | None = None,
     ) -> tuple[ModelPool, Rejection] | None:
         """Return the first pool that rejects a program whose first call is for `pool`, if any."""
         tenant, is_batch, pools = program.tenant, program.record.is_batch, [pool]
@@ -45,7 +50,7 @@ class PoolAdmission:
         for checked in pools:
             rejection = checked.tenant_limits.check_new_program(tenant, now)
             if rejection := rejection or checked.policy.check_admission(
-                tenant, is_retry, now, is_batch
+                tenant, is_retry, now, is_batch, call if checked is pool else None
             ):
                 return checked, rejection
         for checked in pools:

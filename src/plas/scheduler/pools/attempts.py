@@ -27,6 +27,7 @@ from plas.protocol.segments import SEGMENT_BYTES, count_tokens
 from plas.protocol.settings import Limits
 from plas.protocol.statistics import Counters
 from plas.protocol.tiers import StoredContext
+from plas.scheduler.pools.engines import PoolEngines
 from plas.scheduler.pools.transfers import ContextTransfers
 from plas.scheduler.state.commits import CommitQueue
 from plas.scheduler.state.entities import Attempt, CallPhase, EngineHandle, OpenCall, Program
@@ -64,6 +65,7 @@ class Attempts:
         usage: PoolUsage,
         host_prompts: HostPrompts,
         has_store: bool,
+        engines: PoolEngines,
     ) -> None:
         self._grant_us = grant_us
         self._limits = limits
@@ -74,6 +76,7 @@ class Attempts:
         self._usage = usage
         self._host_prompts = host_prompts
         self._has_store = has_store
+        self._engines = engines
 
     def start_attempt(
         self,
@@ -97,6 +100,8 @@ class Attempts:
             record.text, record.output_tokens = "", 0
         if engine.spec.is_server:
             ceiling_us = max(ceiling_us, self._estimate_max_service_us(call, engine.spec))
+            if self._engines.requires_exact_max_tokens(call, engine.spec):
+                sampling = msgspec.structs.replace(sampling, has_exact_max_tokens=True)
         elif call.prompt_tokens + sampling.max_tokens > limit_tokens:
             max_tokens = max(1, limit_tokens - call.prompt_tokens)
             sampling = msgspec.structs.replace(sampling, max_tokens=max_tokens)

@@ -4,11 +4,13 @@ from collections.abc import Iterable
 from operator import attrgetter
 from typing import Self
 
+from plas.policy.eligibility import get_context_length, is_offered, may_truncate_output
 from plas.protocol.balancing import ModelSummary
-from plas.protocol.engines import SIMULATED_MODEL
+from plas.protocol.engines import SIMULATED_MODEL, EngineSpec
+from plas.protocol.segments import find_context_overflow
 from plas.protocol.settings import Limits
 from plas.scheduler.pools.variants import RESTART_TIMEOUT_S, PoolVariants
-from plas.scheduler.state.entities import EngineHandle
+from plas.scheduler.state.entities import EngineHandle, OpenCall
 from plas.scheduler.state.hosts import HostLinks, is_responsive
 from plas.scheduler.state.records import PoolRecord
 
@@ -16,6 +18,11 @@ SUMMARY_TIMEOUT_S = 5.0
 """Wall seconds for which the balancer's last summary holds. They outlast its replacement."""
 BORROW_TIMEOUT_S = 15.0
 """Wall seconds for which a pool that cannot serve expects to borrow one of the fleet's engines."""
+
+MAX_ESTIMATE_RATIO = 8
+MIN_REFUSED_TOKENS = 131_072
+"""No server gets a prompt whose estimate exceeds both that multiple of the longest context and this
+count. It would need over 32 bytes per token to fit, and a server stalls while it tokenizes it."""
 
 _get_offer = attrgetter("spec.context_tokens", "spec.variants")
 
@@ -80,11 +87,14 @@ class PoolEngines:
 
     def remove_engine(self, engine: EngineHandle, now: float) -> None:
         del self.usable[engine]
+        if engine.spec.variants:
+            self.variants.engine_left_at = now
         if not self._has_equal_engine(engine):
             self.record_engines(now)
 
     def set_fleet(self, summary: ModelSummary, now: float) -> None:
-        self.fleet, self._summarized_at = summary, now
+        self._replace_summary(summary, now)
+        self._summarized_at = now
         self.variants.add_former_names(summary.former_variants, now)
         if summary.engine_count and not self.usable:
             self.had_servers = summary.has_servers
@@ -92,7 +102,7 @@ class PoolEngines:
 
     def tick(self, now: float) -> None:
         if now - self._summarized_at > SUMMARY_TIMEOUT_S * self._time_scale:
-            self.fleet = ModelSummary()
+            self._replace_summary(ModelSummary(), now)
         if not self.fleet.engine_count or self.can_serve():
             self._borrowing_since = now
         self.record_engines(now)
@@ -119,15 +129,48 @@ class PoolEngines:
     def find_max_context_tokens(self, variant: str = "") -> int:
         """Return the longest context of a usable engine for `variant`, or a lower limit."""
         limit_tokens = self._limits.context_tokens
-        specs = (item.spec for item in self.usable if not variant or variant in item.spec.variants)
+        specs = (item.spec for item in self.usable if is_offered(item.spec, variant, ()))
         lengths = (spec.context_tokens or limit_tokens for spec in specs)
         return min(max(lengths, default=limit_tokens), limit_tokens)
 
     def is_context_absent(self, min_context_tokens: int, variant: str) -> bool:
         """Return whether only a recent engine, or another shard's, exceeds `min_context_tokens`."""
-        recent = self._variant_contexts.get(variant) if variant else self.context_tokens
-        other_tokens = min(recent.get_maximum() if recent else 0, self._limits.context_tokens)
+        other_tokens = self._get_recent_context_tokens(variant)
         return self.find_max_context_tokens(variant) <= min_context_tokens < other_tokens
+
+    def record_overflow(self, call: OpenCall, spec: EngineSpec) -> bool:
+        """Require more context than the engine with `spec` has. Return whether one can have it."""
+        if spec.is_server and spec.context_tokens is None:
+            call.overflowed_engines += (spec.name,)
+        else:
+            call.min_context_tokens = spec.context_tokens or self._limits.context_tokens
+        variant, min_tokens = call.record.variant, call.min_context_tokens
+        if min_tokens and self.is_context_absent(min_tokens, variant):
+            return True
+        return min_tokens < self._limits.context_tokens and any(
+            is_offered(engine.spec, variant, call.overflowed_engines)
+            and get_context_length(engine.spec) > min_tokens
+            for engine in self.usable
+        )
+
+    def requires_exact_max_tokens(self, call: OpenCall, spec: EngineSpec) -> bool:
+        """Return whether the server must report an overflow, and not lower `max_tokens`.
+
+        The estimate of the prompt can be too low, and the call then moves to a longer context.
+        """
+        sampling = call.record.sampling
+        if sampling.has_default_max_tokens or sampling.truncates_prompt or call.overflowed_engines:
+            return False
+        return may_truncate_output(call, spec, self._get_recent_context_tokens(call.record.variant))
+
+    def find_certain_overflow(self, estimated_tokens: int) -> str | None:
+        """Return an error message if no server can hold the prompt, however it counts tokens."""
+        if estimated_tokens <= MIN_REFUSED_TOKENS:
+            return None
+        context_tokens = self._get_recent_context_tokens("") or self._limits.context_tokens
+        if estimated_tokens <= MAX_ESTIMATE_RATIO * context_tokens:
+            return None
+        return find_context_overflow(estimated_tokens, context_tokens)
 
     def list_variant_contexts(self) -> tuple[tuple[int, float | None], ...]:
         """Return the `PoolRecord.variant_contexts`."""
@@ -143,11 +186,20 @@ class PoolEngines:
                 tokens = spec.context_tokens or self._limits.context_tokens
                 lengths[name] = max(lengths.get(name, 0), tokens)
         self._record_variant_contexts(lengths, now)
-        engine_count = max(len(self.usable), self.fleet.engine_count)
-        self.variants.update_listing(names, self.fleet.variants, engine_count, now)
+        self.variants.update_listing(names, self.fleet.variants, now)
         own_tokens = self.find_max_context_tokens() if self.usable else 0
         fleet_tokens = self.fleet.context_tokens if self.fleet.has_servers else 0
         self.context_tokens.record_value(max(own_tokens, fleet_tokens), now)
+
+    def _replace_summary(self, summary: ModelSummary, now: float) -> None:
+        if summary.engine_count < self.fleet.engine_count:
+            self.variants.engine_left_at = now
+        self.fleet = summary
+
+    def _get_recent_context_tokens(self, variant: str) -> int:
+        """Return the longest context for `variant` in the fleet, recent engines included."""
+        recent = self._variant_contexts.get(variant) if variant else self.context_tokens
+        return min(recent.get_maximum() if recent else 0, self._limits.context_tokens)
 
     def _has_equal_engine(self, engine: EngineHandle) -> bool:
         """Return whether `record_engines`, which visits all engines, would ignore `engine`."""

@@ -68,6 +68,7 @@ class ModelPool:
             self.usage,
             context.host_prompts,
             context.has_store,
+            self.engines,
         )
         # A policy passes back only the calls and engines that it has received from the shard.
         self.policy = context.create_policy(settings, limits, cast(Dispatcher, self.attempts))

@@ -56,16 +56,21 @@ class RunnableCalls:
         self._engines = engines
         self._promotion_threshold_s = promotion_threshold_s
 
-    def resolve_prompt(self, call: OpenCall) -> None:
+    def resolve_prompt(self, call: OpenCall) -> str | None:
+        """Set the call's prompt. Return an error message if it is far too long for every server."""
         parent_context = self._parent_contexts.build_context(call.program, call.record)
         context, call.parent_tokens, call.parent_text_bytes = parent_context
         call.prompt = context + call.record.segments
         call.prompt_tokens = call.parent_tokens + count_tokens(call.record.segments)
         max_tokens = call.record.sampling.get_context_limit(self._limits.context_tokens) - 1
+        error = None
+        if not call.record.sampling.truncates_prompt and self._engines.has_servers():
+            error = self._engines.find_certain_overflow(call.prompt_tokens)
         if call.prompt_tokens > max_tokens and self.accepts_any_estimate(call):
             # The policy must see no prompt above the limit.
             call.prompt, call.prompt_tokens = clip_segments(call.prompt, max_tokens), max_tokens
             call.parent_tokens = min(call.parent_tokens, max_tokens)
+        return error
 
     def accepts_any_estimate(self, call: OpenCall) -> bool:
         """Return whether the engine, not the estimate, decides if the prompt of `call` fits."""

@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 from statistics import fmean
 
+from plas.policy.eligibility import compute_needed_tokens, get_context_length
 from plas.protocol.balancing import (
     ANY_MODEL,
     AttachedEngine,
@@ -115,10 +116,7 @@ class EngineSharing:
         )
 
     def _get_context_tokens(self, engine: EngineHandle) -> int:
-        """A real server's cache size can be a guess, and never rejects a prompt."""
-        spec, limit_tokens = engine.spec, self._limits.context_tokens
-        tokens = spec.context_tokens or (limit_tokens if spec.is_server else spec.cache_tokens)
-        return min(tokens, limit_tokens)
+        return int(min(get_context_length(engine.spec), self._limits.context_tokens))
 
     def _average_demands(self, pool: ModelPool, engines: list[EngineHandle]) -> dict[int, float]:
         """Return the demands of the interactive calls, and update the report's other loads."""
@@ -154,11 +152,10 @@ class EngineSharing:
         self, calls: list[OpenCall], engines: list[EngineHandle]
     ) -> dict[int, float]:
         demands, shorter_tokens = {}, 0
-        for tokens in sorted(set(map(self._get_context_tokens, engines))):
+        lengths = sorted(set(map(self._get_context_tokens, engines)))
+        for tokens in lengths:
             if shorter_tokens:
-                calls = [
-                    c for c in calls if max(c.prompt_tokens, c.min_context_tokens) >= shorter_tokens
-                ]
+                calls = [c for c in calls if compute_needed_tokens(c, lengths[-1]) > shorter_tokens]
                 engines = [item for item in engines if self._get_context_tokens(item) >= tokens]
             demands[tokens if shorter_tokens else 0] = self._count_engines(calls, engines)
             shorter_tokens = tokens

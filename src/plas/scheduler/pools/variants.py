@@ -15,6 +15,9 @@ irreversible decision."""
 UNLOAD_TIMEOUT_S = 3.0
 """Wall seconds for which a variant that no engine lists still counts, if no engine has left. They
 outlast the delay of the balancer's summary."""
+DEPARTURE_WINDOW_S = 10.0
+"""Wall seconds after an engine has left in which a name can disappear for that reason. The shard
+and the balancer notice a loss at different times."""
 MAX_NAME_COUNT = 4096
 MAX_LOGGED_NAME_COUNT = 128
 """Each commit repeats the latest names. Beyond these limits, only the listed ones are known."""
@@ -30,7 +33,8 @@ class PoolVariants:
         self._deadlines = dict.fromkeys(record.variants, now + RESTART_TIMEOUT_S * time_scale)
         """Until when the calls for each name wait for an engine. The latest name is the last."""
         self._deadlines |= dict.fromkeys(record.unloaded_variants, now)
-        self._engine_count = 0
+        self.engine_left_at = -math.inf
+        """When the fleet last lost an engine, or the shard one that lists a variant."""
         self._time_scale = time_scale
 
     def __contains__(self, name: object) -> bool:
@@ -64,14 +68,14 @@ class PoolVariants:
                 self._set_deadlines([name], now + timeout_s)
 
     def update_listing(
-        self, local_names: set[str], fleet_names: Collection[str], engine_count: int, now: float
+        self, local_names: set[str], fleet_names: Collection[str], now: float
     ) -> None:
         listed_names = local_names.union(fleet_names)
         if changed_names := listed_names ^ self.listed_names:
-            timeout_s = RESTART_TIMEOUT_S if engine_count < self._engine_count else UNLOAD_TIMEOUT_S
+            has_left = now < self.engine_left_at + DEPARTURE_WINDOW_S * self._time_scale
+            timeout_s = RESTART_TIMEOUT_S if has_left else UNLOAD_TIMEOUT_S
             self._set_deadlines(sorted(changed_names), now + timeout_s * self._time_scale)
         self.local_names, self.listed_names = local_names, listed_names
-        self._engine_count = engine_count
         self.unloaded_names = tuple(n for n in self.logged_names if not self.is_expected(n, now))
 
     def _set_deadlines(self, names: Iterable[str], deadline: float) -> None:

@@ -205,10 +205,15 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     """Names of the engines on which its latest attempts failed. Placement prefers others."""
     min_context_tokens: int = 0
     """The call needs an engine whose `context_tokens` exceeds this."""
+    overflowed_engines: tuple[str, ...] = ()
+    """Names of the servers without a stated context length that have found the prompt too long."""
     known_prompt_tokens: int = 0
     """While its parent is open, the size of its prompt without the outputs that are not final."""
     cached_tokens: int = 0
     """That of its latest `Progress`."""
+
+    def get_attempt_id(self) -> int | None:
+        return None if self.attempt is None else self.attempt.record.attempt_id
 
     def measure_phase_s(self, now: float) -> float:
         """Return the time so far for which the call is blocked, in its shard or on an engine."""
