@@ -118,6 +118,20 @@ def test_backlog_on_the_long_engine_rejects_no_program_for_the_busy_short_one():
     assert fleet.submit_call("small", 1000, is_checked=True)
 
 
+def test_batch_backlog_of_one_adapter_delays_no_batch_program_for_other_engines():
+    fleet, _ = build_narrow_fleet("adapter", 1)
+
+    def submit_batch_call(program_id, **fields):
+        fleet.add_program(program_id, is_batch=True)
+        return fleet.submit_call(program_id, 200_000, is_checked=True, **fields)
+
+    calls = [submit_batch_call(f"p{index}", variant="sql") for index in range(50)]
+    assert None in calls
+    call = submit_batch_call("base")
+    fleet.run_pass(1)
+    assert fleet.get_engine_index(call) == 1
+
+
 def test_slow_server_returns_only_the_calls_that_another_engine_can_take():
     fleet = PlasFleet(0)
     fleet.add_engine(0, cost_model=SLOW_MODEL, can_preempt=False, variants=("sql",))

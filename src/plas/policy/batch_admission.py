@@ -26,8 +26,13 @@ class BatchAdmission:
         self._pending_counts: Counter[str] = Counter()
         """By tenant, the admitted programs that have had no call in this model yet."""
 
-    def check_new_program(self, name: str, is_paused: bool) -> Rejection | None:
-        """`is_paused` says that placement starts no batch program."""
+    def check_new_program(
+        self, name: str, is_paused: bool, has_spare_engine: bool
+    ) -> Rejection | None:
+        """`is_paused` says that placement starts no batch program.
+
+        `has_spare_engine` says that the program has an engine which the backlog cannot use.
+        """
         tenants, interactive = self._tenants.by_name, self._interactive
         backlog_us = sum(tenant.waiting_us for tenant in tenants.values())
         own_us = tenants[name].waiting_us if name in tenants else 0
@@ -39,6 +44,7 @@ class BatchAdmission:
         startable_count = sum(map(Tenant.count_startable_calls, tenants.values()))
         min_count = MIN_QUEUED_COUNT * max(self._slots.batch_engine_count, 1)
         has_capacity &= queued_count < min_count + startable_count
+        has_capacity |= has_spare_engine and pending_count < min_count
         if has_capacity and not is_paused and self._slots.has_batch_slot(name, pending_count):
             return None
         return Rejection("batch_capacity", RETRY_AFTER_S)

@@ -6,14 +6,14 @@ from collections.abc import Callable, Container
 import msgspec
 
 from plas.policy.contexts import ProgramState, get_program_state
-from plas.policy.eligibility import EngineIndex
+from plas.policy.eligibility import Requirement
 from plas.policy.engines import UNRESTRICTED, EngineLoad, Restriction
 from plas.policy.heap import GroupedHeap, KeyedHeap
 from plas.policy.promotion import DISPATCH_WINDOW_S, PromotionQueue
 from plas.policy.spare_queue import SpareQueue
 from plas.policy.tenants import Tenant
 from plas.policy.views import OpenCall
-from plas.protocol.priority import BACKGROUND, EXCESS, FOREGROUND, SPARE_CLASSES, PriorityClass
+from plas.protocol.priority import BACKGROUND, FOREGROUND, SPARE_CLASSES, PriorityClass
 
 SKIP_INTERVAL_S = 0.1
 """Skipped calls return this often, so that their cost does not grow with the rate of events."""
@@ -173,18 +173,14 @@ class CallQueue:
             return UNRESTRICTED in spare_queue.list_restrictions()
         return UNRESTRICTED in self._heaps[priority_class].heaps
 
-    def list_unclaimed_engines(
-        self, index: EngineIndex[EngineLoad], loads: list[EngineLoad]
-    ) -> list[EngineLoad]:
-        """Return those of `loads` that no interactive or promoted call waits for."""
+    def list_requirements(self, last_class: PriorityClass) -> set[Requirement]:
+        """Return those of the promoted calls, and of the queued calls up to `last_class`."""
         restrictions = [item for heap in self._heaps.values() for item in heap.heaps]
         restrictions += (_get_entry(call).restriction for call in self._skipped)
-        restrictions += self._spare_queues[EXCESS].list_restrictions()
-        requirements = {item.requirement for item in restrictions}
-        for requirement in requirements.union(self._promotions.list_requirements()):
-            members = index.get_group(requirement).members
-            loads = [load for load in loads if load not in members]
-        return loads
+        for priority_class, spare_queue in self._spare_queues.items():
+            if priority_class.value <= last_class.value:
+                restrictions += spare_queue.list_restrictions()
+        return {*self._promotions.list_requirements(), *(x.requirement for x in restrictions)}
 
     def has_skipped_calls(self, load: EngineLoad) -> bool:
         """Return whether a skipped call can be waiting for the calls or the cache of `load`."""

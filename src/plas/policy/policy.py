@@ -45,7 +45,7 @@ from plas.protocol.engines import (
     Finished,
     compute_fraction,
 )
-from plas.protocol.priority import EXCESS
+from plas.protocol.priority import BATCH, EXCESS, PriorityClass
 from plas.protocol.settings import Limits, PolicySettings, TenantSettings
 
 SCHEDULE_INTERVAL_S = 0.4
@@ -158,14 +158,18 @@ class PlasPolicy:
         has_slots = call is None or self._restricted_slots.has_slots(call, FREE_SLOT_RATIO / 2)
         if is_batch:
             is_paused = self._spare_placement.has_interactive_backlog()
-            return self._batch_admission.check_new_program(tenant, is_paused or not has_slots)
+            return self._batch_admission.check_new_program(
+                tenant, is_paused or not has_slots, self._has_unclaimed_engine(call, BATCH)
+            )
         state = self._tenants.ensure_tenant(tenant)
         if self._promotions.costs.shard_count > 1:
             self._admission.total_speed = self._predict_speed()
         rejection = self._slots.check_new_program(state, now)
         if not has_slots:
             rejection = rejection or Rejection("active_programs", RETRY_AFTER_S)
-        if rejection is None and not self._has_spare_engine(call):
+        if not (
+            rejection or self._has_idle_engine(call) or self._has_unclaimed_engine(call, EXCESS)
+        ):
             is_above_share = self._monitor.shares.is_above_share(state, is_young=False)
             has_long_outputs = self._monitor.shares.has_long_outputs(state)
             rejection = self._admission.check_excess(state, is_above_share, has_long_outputs)
@@ -370,22 +374,30 @@ class PlasPolicy:
             speed += load.spec.speed * max(fraction, share.fraction)
         return speed or self._admission.total_speed
 
-    def _has_spare_engine(self, call: OpenCall | None) -> bool:
-        """Return whether an engine for `call` is idle, or has capacity that no backlog can use."""
-        if call is None:
+    def _has_idle_engine(self, call: OpenCall | None) -> bool:
+        return call is not None and any(
+            self._pool.is_open_to(call, load)
+            for load in self._pool.list_eligible(call)
+            if not (load.call_count or load.spare_call_count)
+        )
+
+    def _has_unclaimed_engine(self, call: OpenCall | None, last_class: PriorityClass) -> bool:
+        """Return whether calls up to `last_class` wait, but none for an engine that fits `call`."""
+        pool = self._pool
+        if call is None or pool.index.is_uniform(self._limits.context_tokens):
             return False
-        pool, queue = self._pool, self._queue
+        if not (requirements := self._queue.list_requirements(last_class)):
+            return False
         loads = pool.list_eligible(call)
-        spare_loads = [load for load in loads if not (load.call_count or load.spare_call_count)]
-        has_backlog = queue.call_count or queue.has_calls(EXCESS)
-        if has_backlog and not pool.index.is_uniform(self._limits.context_tokens):
-            spare_loads += (
-                load
-                for load in queue.list_unclaimed_engines(pool.index, loads)
-                if load.call_count < load.slot_count
-                and load.context_tokens * load.token_share < self._parameters.pause_watermark
-            )
-        return any(pool.is_open_to(call, load) for load in spare_loads)
+        for requirement in requirements:
+            members = pool.index.get_group(requirement).members
+            loads = [load for load in loads if load not in members]
+        return any(
+            load.call_count < load.slot_count
+            and load.context_tokens * load.token_share < self._parameters.pause_watermark
+            and pool.is_open_to(call, load)
+            for load in loads
+        )
 
     def _count_engines(self) -> float:
         return sum(load.fraction for load in self._pool.loads) or 1.0

@@ -9,7 +9,7 @@ from collections import defaultdict
 from plas.policy.contexts import ProgramState
 from plas.policy.eligibility import NO_REQUIREMENT, Requirement
 from plas.policy.engines import EngineLoad, EnginePool
-from plas.policy.slots import OUTPUT_ALLOWANCE, count_slots
+from plas.policy.slots import BATCH_SLOT_SHARE, OUTPUT_ALLOWANCE, count_slots
 from plas.policy.views import OpenCall
 from plas.protocol.settings import Limits
 
@@ -49,6 +49,7 @@ class RestrictedSlots:
             return True
         is_batch, counts = call.program.record.is_batch, self._counts_by_engine
         limit = self._limits.active_programs_per_engine * sum(load.fraction for load in group)
+        limit *= BATCH_SLOT_SHARE if is_batch else 1
         free_count = limit - len(group) * max(counts[load, is_batch] for load in group)
         own_count = self._used_counts.get((requirement, is_batch, call.program.tenant), 0.0)
         return own_count < free_slot_ratio * free_count

@@ -64,7 +64,7 @@ class RunnableCalls:
         call.prompt_tokens = call.parent_tokens + count_tokens(call.record.segments)
         max_tokens = call.record.sampling.get_context_limit(self._limits.context_tokens) - 1
         error = None
-        if not call.record.sampling.truncates_prompt and self._engines.has_servers():
+        if self._engines.has_servers():
             error = self._engines.find_certain_overflow(call.prompt_tokens)
         if call.prompt_tokens > max_tokens and self.accepts_any_estimate(call):
             # The policy must see no prompt above the limit.
