@@ -221,3 +221,60 @@ def test_rollback_cannot_remove_a_cell(target_count, exit_code, tmp_path):
 def test_empty_tenant_revokes_a_key(tmp_path):
     objects = render_objects({"auth": {"apiKeys": {"old": "", "new": "tenant"}}})
     assert load_node_config(write_config(objects, tmp_path), 0).auth.api_keys == {"new": "tenant"}
+
+
+@pytest.mark.parametrize(
+    ("option", "name"),
+    [
+        ("auth.apiKeys.key=1234567", "apiKeys"),
+        ("auth.apiKeys.key=true", "apiKeys"),
+        ("auth.apiKeys.sk-live.abc=tenant", "sk-live"),
+        ("auth.operatorKeys={1234567}", "operatorKeys"),
+        ("auth.secret=123456789012345678", "secret"),
+        ("auth.apikeys.key=tenant", "apikeys"),
+        ("image.tag=20270110", "tag"),
+        ("finalizeTag=20270110", "finalizeTag"),
+        ("engine.arguments={--server-concurrency,1000000}", "arguments"),
+        ("gateway.replicas=2.5", "replicas"),
+        ("persistence.enabled=no", "enabled"),
+        ("tenants.rl.team.weight=2", "team"),
+        ("tenants.a.weight=0.0", "weight"),
+        ("tenants.a.weight=half", "weight"),
+        ("tenants.a.tokens_per_minute=1e6", "tokens_per_minute"),
+        ("tenants.a.service_class=flex", "service_class"),
+    ],
+)
+def test_value_that_cannot_be_rendered_exactly_is_rejected_by_name(option, name):
+    result = run_helm({}, "--set", option)
+    assert (result.returncode, name in result.stderr) == (1, True)
+
+
+def test_numeric_text_and_fractional_weights_are_kept(tmp_path):
+    options = "--set-string=auth.apiKeys.k=1234567,image.tag=20270110", "--set=tenants.a.weight=0.5"
+    values = {"tenants": {"b": {"weight": 1234567}}, "auth": {"allowedMediaHosts": ["a.example"]}}
+    objects = render_objects(values, *options)
+    config = load_node_config(write_config(objects, tmp_path), 0)
+    assert (config.auth.api_keys, config.auth.allowed_media_hosts) == (
+        {"k": "1234567"},
+        ["a.example"],
+    )
+    assert [config.tenants[name].weight for name in "ab"] == [0.5, 1234567]
+    gateway = select_objects(objects, "Deployment")["fleet-gateway-0"]
+    assert get_container(gateway)["image"] == "plas:20270110"
+
+
+@pytest.mark.parametrize(
+    ("settings", "message"),
+    [("retention_s = 60", ""), ("retention = 60", "retention"), ("retention_s =", "line")],
+)
+def test_upgrade_fails_if_its_configuration_does_not_load(settings, message, tmp_path):
+    objects = render_objects({"settings": settings}, "--is-upgrade")
+    [secret] = select_objects(objects, "Secret", hook="pre-upgrade").values()
+    [job] = select_objects(objects, "Job", hook="pre-upgrade").values()
+    validate(job, KUBERNETES_VERSION, strict=True)
+    volume = job["spec"]["template"]["spec"]["volumes"][0]
+    assert volume["secret"]["secretName"] == secret["metadata"]["name"]
+    (path := tmp_path / "fleet.toml").write_bytes(base64.b64decode(secret["data"]["fleet.toml"]))
+    command = [sys.executable, "-c", get_container(job)["args"][0], path]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert (result.returncode, message in result.stderr) == (int(bool(message)), True)

@@ -80,8 +80,10 @@ def test_finalization_needs_every_node(fleet, next_release):
     result = fleet.run_command(next_release, "upgrade")
     assert result.returncode == 1 and f"{scheduler.arguments[1]} has {OLD_VERSION}" in result.stdout
     fleet.restart_nodes([scheduler], next_release)
-    nodes = fleet.config.cells[0].store[len("sqlite://") :], engine.name, "gateway 127.0.0.1"
-    assert_refusal(finalize(fleet, next_release), *(f"{node} has {OLD_VERSION}" for node in nodes))
+    texts = [f"{fleet.config.cells[0].store.removeprefix('sqlite://')} has {OLD_VERSION}"]
+    for node in (engine.name, "gateway 127.0.0.1"):
+        texts.append(f"{node} has protocol version {PROTOCOL_VERSION}")
+    assert_refusal(finalize(fleet, next_release), *texts)
     status = run_plas("status", "--url", gateway.url, "--api-key", OPERATOR_KEY).stdout
     assert f"{PROTOCOL_VERSION}, not finalized; some serving nodes support {NEXT_VERSION}" in status
     metrics = read_metrics(gateway.url)

@@ -1,3 +1,5 @@
+# Quote a name, key or tag that looks like a number, or pass it with --set-string.
+
 image:
   # Build it from deploy/Containerfile.
   repository: plas
@@ -18,6 +20,8 @@ auth:
   # The first entry replaces the generated key.
   apiKeys: {}
   operatorKeys: []
+  # The hosts from which a request may make a server fetch media. "*" allows any.
+  allowedMediaHosts: []
 
 # By name, the keys of the configuration file's [tenants.NAME], such as
 # {evaluation: {service_class: batch, weight: 2}}.

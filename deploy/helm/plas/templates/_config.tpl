@@ -11,17 +11,22 @@ initial_cell_count = 1
 
 [tenants.{{ toJson $tenant }}]
 {{- range $key, $value := $settings }}
-{{ toJson $key }} = {{ toJson $value }}
+{{- if $value }}
+{{ toJson $key }} = {{ ternary (float64 $value) $value (eq $key "weight") | toJson }}
+{{- end }}
 {{- end }}
 {{- end }}
 
 [auth]
 operator_keys = {{ $values.auth.operatorKeys | default (list (get .credentials "operator-key")) | toJson }}
+{{- with $values.auth.allowedMediaHosts }}
+allowed_media_hosts = {{ toJson . }}
+{{- end }}
 
 [auth.api_keys]
 {{- range $key, $tenant := $values.auth.apiKeys | default (dict (get .credentials "api-key") "default") }}
 {{- if $tenant }}
-{{ toJson $key }} = {{ toString $tenant | toJson }}
+{{ toJson $key }} = {{ toJson $tenant }}
 {{- end }}
 {{- end }}
 {{- if $values.tls.secretName }}

@@ -18,7 +18,8 @@ plas-cell: {{ .cell | quote }}
 {{- end }}
 {{- end }}
 
-{{/* A pod's spec, up to the keys that all containers share. `hasData` mounts /data. */}}
+{{/* A pod's spec, up to the keys that all containers share. `hasData` mounts /data, and
+`configName` selects another Secret for the configuration. */}}
 {{- define "plas.podSpec" -}}
 {{- $values := .root.Values -}}
 automountServiceAccountToken: {{ and (eq .role "engine") (ne $values.servers.selector "") }}
@@ -40,7 +41,7 @@ topologySpreadConstraints:
       matchLabels: {{- include "plas.labels" $ | nindent 8 }}
   {{- end }}
 volumes:
-  - {name: config, secret: {secretName: {{ .root.Release.Name }}-config}}
+  - {name: config, secret: {secretName: {{ .configName | default (printf "%s-config" .root.Release.Name) }}}}
   - {name: temporary, emptyDir: {}}
   {{- with $values.tls.secretName }}
   - {name: tls, secret: {secretName: {{ quote . }}, defaultMode: 288}}
@@ -50,7 +51,7 @@ volumes:
   {{- end }}
 containers:
   - name: {{ .role }}
-    image: {{ printf "%s:%s" $values.image.repository (default .root.Chart.AppVersion $values.image.tag | toString) | quote }}
+    image: {{ printf "%s:%s" $values.image.repository (default .root.Chart.AppVersion $values.image.tag) | quote }}
     imagePullPolicy: {{ $values.image.pullPolicy }}
     securityContext:
       allowPrivilegeEscalation: false

@@ -4,7 +4,7 @@
 {{- range list "secret" "api-key" "operator-key" }}
 {{- $_ := set $credentials . (get $stored . | b64dec | default (randAlphaNum 48)) }}
 {{- end }}
-{{- $_ := set $credentials "secret" (.Values.auth.secret | default $credentials.secret | toString) }}
+{{- $_ := set $credentials "secret" (.Values.auth.secret | default $credentials.secret) }}
 {{- $cellCount := int .Values.cellCount }}
 {{- $config := lookup "v1" "Secret" .Release.Namespace (printf "%s-config" .Release.Name) }}
 {{- if lt $cellCount (dig "metadata" "annotations" "plas-cell-count" 1 $config | int) }}

@@ -50,7 +50,7 @@ subjects:
             - --drain-timeout-s={{ int $.Values.engine.drainTimeoutSeconds }}
             {{- if $servers.selector }}
             - {{ printf "--server-selector=%s" $servers.selector | quote }}
-            - --server-namespace={{ $namespace }}
+            - {{ printf "--server-namespace=%s" $namespace | quote }}
             - --server-port={{ int $servers.port }}
             {{- else if $servers.dns }}
             - {{ printf "--server-dns=%s" $servers.dns | quote }}

@@ -6,7 +6,7 @@
 {{- if or .Release.IsUpgrade (gt (mul .Values.cellCount .Values.shardsPerCell) 1) }}
 {{- $commands = append $commands "resize" }}
 {{- end }}
-{{- if eq (toString .Values.finalizeTag) (default .Chart.AppVersion .Values.image.tag | toString) }}
+{{- if eq (default "" .Values.finalizeTag) (default .Chart.AppVersion .Values.image.tag) }}
 {{- $commands = append $commands "upgrade" }}
 {{- end }}
 {{- range $commands }}
