@@ -6,13 +6,18 @@ PIP_INSTALL = .venv/bin/python -m pip install --quiet --constraint requirements.
 
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(CURDIR)/.tools/agents/bin:$(PATH)
 
-.PHONY: demo test test-sglang test-kubernetes lint format install tools sglang lock
+.PHONY: demo test test-oldest-postgres test-sglang test-kubernetes lint format install tools sglang lock
 
 demo: install
 	.venv/bin/plas demo
 
 test: .venv/.dev-installed tools
 	.venv/bin/pytest --numprocesses $(JOBS) --dist worksteal --durations 10 --ignore tests/sglang $(PYTEST_ARGUMENTS)
+
+# The tests of a user's own PostgreSQL, on the oldest version that docs/store.md supports.
+test-oldest-postgres: .venv/.dev-installed tools
+	PATH="$(CURDIR)/.tools/oldest-postgres/bin:$$PATH" .venv/bin/pytest --numprocesses $(JOBS) --dist worksteal \
+		$$(grep -lwE 'postgres(_url)?' tests/store/test_*.py | grep -v member) $(PYTEST_ARGUMENTS)
 
 test-sglang: .venv/.dev-installed sglang
 	.venv/bin/pytest tests/sglang $(PYTEST_ARGUMENTS)

@@ -46,9 +46,13 @@ if [ -n "$conda" ]; then
     touch "$tools/conda-meta/history"
     "$conda" install --yes --quiet --prefix "$tools" --override-channels --channel conda-forge \
         "postgresql=18" etcd "llama.cpp=*=cpu*" nginx prometheus kubernetes-helm
+    rm -rf "$tools/oldest-postgres"
+    "$conda" create --yes --quiet --prefix "$tools/oldest-postgres" --override-channels \
+        --channel conda-forge "postgresql=15"
 else
     mkdir -p "$tools/bin"
     ln -sf "$(find /usr/lib/postgresql -mindepth 2 -maxdepth 2 -name bin | sort -V | tail -n 1)"/* "$tools/bin"
+    ln -sfn "$(find /usr/lib/postgresql -mindepth 1 -maxdepth 1 | sort -V | head -n 1)" "$tools/oldest-postgres"
 fi
 
 # conda-forge and Debian 12 have etcd 3.4, which is past its end of life. Debian 13 has 3.5.

@@ -55,8 +55,8 @@ class Retention:
         self._expire_idle_programs(uptime_s - retention_s, now)
         self._read_expired(self._clock.compute_row_cutoff(retention_s), ProgramStatus.DORMANT)
         # A backup needs a tombstone for as long as the log has its program's text.
-        purged_uptime_s = self._log_purge.update_purged_uptime_s(uptime_s)
-        self._read_expired(min(uptime_s - retention_s, purged_uptime_s), ProgramStatus.EXPIRING)
+        if (purged_uptime_s := self._log_purge.update_purged_uptime_s(uptime_s)) is not None:
+            self._read_expired(min(uptime_s - retention_s, purged_uptime_s), ProgramStatus.EXPIRING)
 
     def _read_expired(self, cutoff_s: float, status: ProgramStatus) -> None:
         read = ReadExpired(cutoff_s, EXPIRY_BATCH_SIZE, status)

@@ -1,7 +1,5 @@
 """Removes the commits that can hold deleted text from a shard's log."""
 
-import math
-
 from plas.protocol.moves import MoveOutcome, PurgeTenantText
 from plas.scheduler.log.writer import LogWriter
 from plas.scheduler.state.commits import CommitQueue
@@ -15,7 +13,7 @@ class LogPurge:
         self._log = log
         self._numbers: dict[str, int] = {}
         """By tenant, a commit after its last deletion. A repeated request needs no new purge."""
-        self._purged_uptime_s = -math.inf
+        self._purged_uptime_s: float | None = None
         self._awaited_purge: tuple[int, float] | None = None
         """A purge's commit number, and the retention clock of the deletions that it covers."""
 
@@ -23,8 +21,8 @@ class LogPurge:
     def required_number(self) -> int:
         return self._log.get_required_log_start() if self._log else 0
 
-    def update_purged_uptime_s(self, uptime_s: float) -> float:
-        """Return a time such that the log has no text of the programs deleted before it."""
+    def update_purged_uptime_s(self, uptime_s: float) -> float | None:
+        """Return a time such that the log has no text of the programs deleted before it, if any."""
         purge_number = self._log.get_purge_number() if self._log else 0
         current_purge = purge_number, uptime_s
         for number, covered_s in (self._awaited_purge or current_purge, current_purge):
