@@ -39,12 +39,16 @@ def fleet(request, tmp_path):
 
 def lose_zone(fleet, fault, duration_s=1000):
     """The zone also has the store's primary, whose failover looks like a pause."""
-    simulation = fleet.simulation
     fleet.list_processes("store")[0].pause(STORE_FAILOVER_S)
     if fault == "kill":
         for process in fleet.zone:
             process.kill()
-        return
+    else:
+        isolate_zone(fleet, duration_s)
+
+
+def isolate_zone(fleet, duration_s):
+    simulation = fleet.simulation
     inside = {process.name for process in fleet.zone}
     outside = {process.name for process in simulation.processes} - inside
     simulation.sockets.blocked |= {*product(inside, outside), *product(outside, inside)}
@@ -88,4 +92,35 @@ def test_streams_outlast_a_short_partition_that_includes_their_gateway(fleet, ha
     for stream in fleet.streams:
         assert_complete(fleet, stream)
     fleet.wait_for_calls(fleet.unstreamed_call)
+    assert count_streamed_attempts(fleet) == 2
+
+
+@pytest.mark.parametrize("duration_s", [3, 4, 5, 6, 7])
+def test_owner_that_hears_only_its_own_zone_loses_no_other_host(fleet, duration_s):
+    """The store stays silent for the other scheduler too, so the owner keeps its shard."""
+    fleet.zone = [fleet.zone[0], fleet.zone[1], fleet.host_processes["host-1"]]
+    fleet.list_processes("store")[0].pause(duration_s)
+    dispatch_count = len(fleet.dispatches)
+    isolate_zone(fleet, duration_s)
+    fleet.wait_for_calls(fleet.unstreamed_call)
+    assert len(fleet.dispatches) == dispatch_count
+
+
+def test_streams_wait_for_a_paused_host_although_their_owner_crashes(fleet):
+    fleet.host_processes["host-0"].pause(15)
+    fleet.zone[0].kill()
+    for stream in fleet.streams:
+        assert_complete(fleet, stream)
+    assert count_streamed_attempts(fleet) == 2
+
+
+@pytest.mark.parametrize("fleet", ["c0"], indirect=True)
+def test_stream_with_a_dependent_outlasts_a_partition_that_includes_its_gateway(fleet):
+    follow_up = fleet.start_calls(["p0"], call_id="c1", parent="c0")
+    fleet.run_for(0.5)
+    fleet.zone[:2] = [fleet.processes["gateway-0"]]
+    lose_zone(fleet, "cut", 20)
+    for stream in fleet.streams:
+        assert_complete(fleet, stream)
+    fleet.wait_for_calls(follow_up)
     assert count_streamed_attempts(fleet) == 2

@@ -72,7 +72,7 @@ class VirtualFleet(ServerDeployment, Fleet):
                 break
         return program_ids
 
-    def start_calls(self, program_ids, output_tokens=5, prompt="task", call_id="c0"):
+    def start_calls(self, program_ids, output_tokens=5, prompt="task", call_id="c0", **fields):
         """The task returns the calls. `statuses` counts the replies, rejections included."""
         client = HttpClient(self, "t", random.Random(0))
         send_request = client._send_request
@@ -83,7 +83,7 @@ class VirtualFleet(ServerDeployment, Fleet):
 
         async def run_call(program_id):
             body = {"messages": [{"role": "user", "content": f"{program_id} {prompt}"}]}
-            body |= {"max_tokens": output_tokens, "ignore_eos": True}
+            body |= {"max_tokens": output_tokens, "ignore_eos": True, **fields}
             path = f"/v1/programs/{program_id}/calls/{call_id}?wait_s=30"
             while (reply := await client.fetch(Request("PUT", path, {}, body))).status == 202:
                 pass

@@ -58,6 +58,8 @@ from plas.store.rollback import RollbackDetector
 # Every request holds memory until its commit ends, which takes as long as an outage of the store.
 MAX_BACKLOG_BYTES = 128 << 20
 EXPIRY_INTERVAL_TICKS = 8
+STORE_SILENCE_S = 1.0
+"""After this, the silence of an engine host is no evidence against it."""
 BUSY_UTILIZATION = 0.75
 """Above this share of a core, the scheduler handles its inbox twice per commit. The replies of the
 previous commit then leave in between. See journal/scheduler-backlog.md."""
@@ -355,6 +357,8 @@ class SchedulerServer:
         for shard in self.shards.values():
             shard.waiters.silent_peers = self._peers.silent_peers
             shard.hosts.renews_leases = self.has_store()
+            shard.hosts.hears_store = time.monotonic() - self.store_heartbeat_at < STORE_SILENCE_S
+            shard.hosts.confirm_exits(self._peers.closed_hosts)
             shard.hosts.mark_slow_links(self._peers.slow_peers)
             shard.tick(now, is_reachable)
             if self.recovery_version:

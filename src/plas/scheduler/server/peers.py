@@ -7,7 +7,8 @@ from itertools import count
 from msgspec.structs import replace
 
 from plas.protocol import rpc
-from plas.protocol.wire import Announcement, PeerRole, Ping
+from plas.protocol.settings import STARTED_STREAM_TIMEOUT_S
+from plas.protocol.wire import Announcement, HostSummary, PeerRole, Ping
 from plas.scheduler.server.round_trips import PeerRoundTrips
 
 RESPONSIVE_SILENT_TICKS = 4
@@ -35,6 +36,10 @@ class Peers:
         self.silent_peers: set[int] = set()
         self.leaseless_hosts: set[int] = set()
         """Their engines cannot work, so shards do not hear them, and retry their calls."""
+        self.closed_hosts: dict[int, float] = {}
+        """By incarnation, when each engine host closed its connection, unless it has returned."""
+        self._watched_hosts: dict[rpc.Connection, HostSummary] = {}
+        """By each connection that watches one that has ended."""
         self._round_trips: PeerRoundTrips[int] = PeerRoundTrips()
         self._watched_peers: dict[rpc.Connection, int] = {}
         """By the connection that has sent a `WatchConnection` for the peer."""
@@ -53,7 +58,12 @@ class Peers:
         """Return its peer, and the peer that it watches or else its own again."""
         peer = self.ids.pop(connection)
         del self.connections[peer]
-        self.pings.pop(connection, None)
+        host = self.pings.pop(connection, _NO_PING).host
+        if host := host or self._watched_hosts.pop(connection, None):
+            if connection.is_closed_by_peer:
+                self.closed_hosts[host.incarnation] = time.monotonic()
+            watches = (watch for watch, watched in self._watched_peers.items() if watched == peer)
+            self._watched_hosts.update(dict.fromkeys(watches, host))
         self._round_trips.remove_peer(peer)
         watched_peer = self._watched_peers.pop(connection, peer)
         if connection.is_closed_by_peer and watched_peer in self.connections:
@@ -62,6 +72,8 @@ class Peers:
 
     def record_ping(self, connection: rpc.Connection, ping: Ping) -> None:
         self.pings[connection] = ping
+        if ping.host is not None:
+            self.closed_hosts.pop(ping.host.incarnation, None)
         if ping.echoed_at is not None:
             round_trip_s = time.monotonic() - ping.echoed_at
             self._round_trips.add_sample(self.ids[connection], ping.role, round_trip_s)
@@ -93,6 +105,8 @@ class Peers:
     def update_silent_peers(self, tick_s: float) -> None:
         """Count a tick of `tick_s`, and close the connections that have been silent too long."""
         self.silent_peers.clear()
+        min_closed_at = time.monotonic() - STARTED_STREAM_TIMEOUT_S
+        self.closed_hosts = {key: at for key, at in self.closed_hosts.items() if at > min_closed_at}
         for connection, peer in list(self.ids.items()):
             interval_s = self.pings.get(connection, _NO_PING).interval_s
             if connection.silent_ticks * tick_s > interval_s > 0:

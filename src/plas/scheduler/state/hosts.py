@@ -53,6 +53,8 @@ class HostLinks:
         self.by_incarnation: dict[int, HostLink] = {}
         self.renews_leases = True
         """The driver clears this while the shard can have a successor, which retries the calls."""
+        self.hears_store = True
+        """The driver clears this while the store is silent, and so this owner can be cut off."""
         self.claims: dict[str, PoolClaim] = {}
         """The `CommandFrame.pools` of the next heartbeats."""
         self._by_generation: dict[int, HostLink] = {}
@@ -80,6 +82,9 @@ class HostLinks:
         # After an undetected rollback of the store, an earlier owner can have had this epoch.
         self._last_generation = max(self._last_generation, hello.generation)
         link = self.get_or_create(hello.host, hello.incarnation)
+        self.confirm_exits(
+            {key for key, old in self.by_incarnation.items() if old.host == link.host}
+        )
         if link.peer == peer and hello.generation < link.generation:
             if link.received_count == 0:
                 self._send_attachment(link)
@@ -118,13 +123,14 @@ class HostLinks:
                 )
 
     def extend_timeouts(self, duration_s: float) -> None:
-        """After a takeover, the former owner can renew the hosts' leases for `duration_s` more.
-
-        Such an owner was not cut off, so a host that stays silent has probably exited with it.
-        """
+        """After a takeover, the former owner can renew the hosts' leases for `duration_s` more."""
         for link in self.by_incarnation.values():
             link.timeout_s += duration_s
-            link.is_closed = duration_s > 0
+
+    def confirm_exits(self, incarnations: Container[int]) -> None:
+        """No stream waits for those of these hosts that this owner has never heard."""
+        for link in self.by_incarnation.values():
+            link.is_closed |= not link.generation and link.incarnation in incarnations
 
     def mark_slow_links(self, slow_peers: Container[int | None]) -> None:
         for link in self.by_incarnation.values():
@@ -158,8 +164,9 @@ class HostLinks:
         hears_any_host = any(map(is_responsive, links))
         lost_links = []
         for link in links:
-            # Otherwise this owner can be the one that is cut off, and a retry has nowhere to go.
-            if not (hears_any_host or _needs_settlement(link)):
+            # Otherwise this owner can be the one that is cut off, alone or with its zone's hosts.
+            is_connected = self.hears_store and (hears_any_host or _needs_settlement(link))
+            if not (is_connected or (link.is_closed and hears_any_host)):
                 continue
             # A late tick means that this process stalled, which says nothing about the host.
             link.heartbeat_age_s += min(elapsed_wall_s, 2 * HEARTBEAT_INTERVAL_S)

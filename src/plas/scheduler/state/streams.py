@@ -37,5 +37,5 @@ def list_started_streams(attempt: Attempt) -> list[Waiter]:
 def may_have_started_stream(attempt: Attempt) -> bool:
     """A stream that no gateway watches can be open on one that is cut off with the host."""
     call = attempt.call
-    is_unwatched = call is not None and not (call.waiters or call.dependents)
+    is_unwatched = call is not None and not call.streams
     return (is_unwatched and attempt.record.is_server_stream) or bool(list_started_streams(attempt))
