@@ -1,11 +1,17 @@
 """Initializes the stores of a new fleet. No scheduler serves a store before that."""
 
+from urllib.parse import urlsplit
+
 from msgspec.structs import replace
 
 from plas.admin.claims import find_latest_map
 from plas.admin.stores import FleetStores
+from plas.protocol.rpc import split_address
 from plas.protocol.versions import PROTOCOL_VERSION
+from plas.runtime.cluster_secret import GUESSABLE_SECRET_MESSAGE, is_guessable_secret
 from plas.runtime.config import ClusterConfig, ConfigError
+from plas.runtime.probes import iterate_servers
+from plas.runtime.security import is_loopback
 from plas.store.interface import StoreState
 
 FIRST_MAP_VERSION = 1
@@ -31,6 +37,8 @@ async def initialize_fleet(config: ClusterConfig) -> list[int]:
                 "back its data, or accept the loss with `plas recover --accept-loss`"
             )
         cells = _list_uninitialized_cells(stores, states)
+        if not stores.decode_slot_maps(states):
+            _check_secret(config, states)
         await stores.migrate_schemas(cells, PROTOCOL_VERSION)
         await stores.hold_stores(cells, FIRST_MAP_VERSION)
         min_map_versions = dict.fromkeys(initial_map.cells, FIRST_MAP_VERSION)
@@ -44,6 +52,19 @@ async def initialize_fleet(config: ClusterConfig) -> list[int]:
         # With recovery version 0, a node that remembers an earlier life of a store still stops it.
         await stores.release_stores(FIRST_MAP_VERSION, first_map, dict.fromkeys(cells, 0))
     return cells
+
+
+def _check_secret(config: ClusterConfig, states: dict[int, StoreState]) -> None:
+    """Only a new fleet is refused, because a store's credentials derive from its `secret`."""
+    addresses = [address for cell in config.cells for _, address in iterate_servers(cell)]
+    addresses += [row.address for state in states.values() for row in state.membership.schedulers]
+    hosts = [split_address(address)[0] for address in addresses]
+    hosts += [urlsplit(url).hostname or "" for cell in config.cells for url in cell.gateways]
+    if is_guessable_secret(config.secret) and not all(map(is_loopback, hosts)):
+        raise ConfigError(
+            f"a new fleet listens beyond loopback, but {GUESSABLE_SECRET_MESSAGE}; stop its nodes, "
+            "delete their empty stores, and start them with another one"
+        )
 
 
 def _list_uninitialized_cells(stores: FleetStores, states: dict[int, StoreState]) -> list[int]:

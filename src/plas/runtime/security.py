@@ -16,6 +16,7 @@ from pathlib import Path
 from cryptography import x509
 
 from plas.protocol.rpc import Credentials, split_address
+from plas.runtime.cluster_secret import GUESSABLE_SECRET_MESSAGE, is_guessable_secret
 from plas.runtime.config import ClusterConfig, ConfigError, TlsSettings
 
 PROBE_INTERVAL_S = 1.0
@@ -75,6 +76,8 @@ def check_listen_address(config: ClusterConfig, address: str) -> None:
         raise ConfigError(
             f"listening on {address} requires `secret` and `auth.api_keys` in the configuration"
         )
+    if not is_loopback(host) and is_guessable_secret(config.secret):
+        logger.warning("listening on %s although %s", address, GUESSABLE_SECRET_MESSAGE)
 
 
 def build_tls_contexts(tls: TlsSettings) -> tuple[ssl.SSLContext, ssl.SSLContext]:
