@@ -30,7 +30,7 @@ def initialize_with_hosts(directory, secret, *hosts):
 
 @pytest.mark.parametrize("secret", GUESSABLE_SECRETS)
 def test_new_fleet_beyond_loopback_is_refused(tmp_path, secret):
-    with pytest.raises(ConfigError, match="`secret` is guessable"):
+    with pytest.RaisesGroup(pytest.RaisesExc(ConfigError, match="`secret` is guessable")):
         initialize_with_hosts(tmp_path, secret, "scheduler.invalid")
 
 
