@@ -53,9 +53,7 @@ class Conversation:
         self.kind, self.program_ids, self._response_id = kind, [], None
         self.headers = {"x-session-id": name} if "session" in kind else {}
         self.messages = [{"role": "user", "content": f"task {name}"}]
-        opening = json.dumps(
-            self.messages[0], separators=(",", ":") if kind == "responses" else None
-        )
+        opening = json.dumps(self.messages[0], separators=(",", ":"))
         self.root = name if "session" in kind else derive_root("t", [opening.encode()])
 
     def build_request(self, headers=(), tokens=8):

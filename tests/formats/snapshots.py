@@ -10,7 +10,7 @@ DIRECTORY = Path(__file__).parent
 COMMAND = "python -m tests.formats"
 GATES = {
     "gateway.ResponseId.09": "protocol/slots.py",
-    "protocol.Error.01|'root_outdated'": "protocol/slots.py",
+    "protocol.Error.01|'root_outdated'": "scheduler/core/call_index.py",
 }
 """By the key of each addition since the previous protocol version, the file below `src/plas` that
 withholds it until finalization. A struct's key covers its fields. For a removal, that file is the

@@ -8,6 +8,7 @@ from plas.gateway.legacy.translations import CURRENT_VERSION
 from plas.protocol import calls
 from plas.protocol.call_keys import get_root
 from plas.protocol.segments import SEGMENT_BYTES
+from plas.scheduler.core.call_index import get_call_digest
 
 _MAC_ENDS = {1: 0, 2: KEY_ID_BYTES + KEY_BYTES, 3: -CHECKSUM_BYTES}
 
@@ -35,7 +36,7 @@ def build_hashes(submit, version=CURRENT_VERSION):
         submit.body_hash,
         submit.body_mac[: _MAC_ENDS.get(version)],
         submit.parent,
-        b"" if version > 2 else None,
+        get_call_digest(submit) if version > 2 else None,
         submit.segments[-SEGMENT_BYTES:],
     )
 

@@ -92,7 +92,8 @@ def test_resend_after_a_takeover_joins_the_open_call(harness, retry_key):
 
 
 def test_call_id_is_scoped_by_the_root_and_the_cache_key(harness):
-    for program_id, digest in ((FIRST, b""), (SECOND, b"cachekey"), ("other~plas-1", b"")):
+    first_id, second_id = (f"prompt-{'0' * 16}~plas-{index}" for index in range(2))
+    for program_id, digest in ((first_id, b""), (second_id, b"cachekey"), ("other~plas-1", b"")):
         reply = submit(harness, program_id, "c0", retry_key=b"", call_digest=digest)
         assert reply.program_id == program_id
     assert harness.shard.counters.calls_admitted == 3

@@ -160,3 +160,15 @@ def test_page_of_results_that_crosses_an_erasure_does_not_report_a_deleted_progr
     harness.shard.handle_request(GATEWAY_PEER, calls.GetResults(-2, 0, "t", "p", 0, 9), harness.now)
     harness.send(calls.DeleteProgram)
     assert harness.replies[-2][0].code == "program_deleted"
+
+
+def test_waiting_read_of_results_skips_a_deleted_call_that_ends_later(harness):
+    harness.submit("c0")
+    harness.submit("c1", parent="c0")
+    delete_call(harness, "c1")
+    replies = harness.send(calls.GetResults, 1, 9, True)
+    harness.complete_all()
+    assert replies == []
+    harness.submit("c2")
+    harness.complete_all()
+    assert [call.call_id for call in replies[0].calls] == ["c2"]

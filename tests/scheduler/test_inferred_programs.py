@@ -4,10 +4,12 @@ import pytest
 
 from plas.protocol import calls
 from plas.protocol.calls import Wait
+from plas.protocol.engines import Dispatch
 from plas.protocol.routing import build_program_key
 from plas.protocol.segments import build_segment, pack_segment
 from plas.protocol.settings import Limits
 from plas.scheduler.core.aliases import MAX_CONTINUATION_COUNT
+from tests.scheduler.shard_harness import build_finished
 from tests.scheduler.test_log import SMALL_LIMITS
 
 REPLY_ALIAS = pack_segment(1, 100) + build_segment("assistant", b"done")
@@ -57,19 +59,19 @@ def test_each_reply_is_continued_a_few_times_in_its_program(harness, has_takeove
 
 def test_session_continues_in_a_successor_that_inherits_the_engine(harness):
     session = {"alias": b"session", "is_session_alias": True}
-    submit(harness, "p", "c0", **session)
+    submit(harness, "session", "c0", **session)
     harness.host.complete_next()
     harness.restart()
-    assert submit(harness, "q", "c1", ends_program=True, **session).program_id == "p"
+    assert submit(harness, "q", "c1", ends_program=True, **session).program_id == "session"
     harness.host.complete_next()
     added_programs, add_program = [], harness.shard.pools.first.policy.add_program
     harness.shard.pools.first.policy.add_program = lambda program, member, now: (
         added_programs.append((program.program_id, member.last_engine))
         or add_program(program, member, now)
     )
-    submit(harness, "r", "c2", **session)
-    assert submit(harness, "s", "c3", **session).program_id == "r"
-    assert added_programs == [("r", harness.host.spec.name)]
+    submit(harness, "session~plas-1", "c2", **session)
+    assert submit(harness, "session~plas-2", "c3", **session).program_id == "session~plas-1"
+    assert added_programs == [("session~plas-1", harness.host.spec.name)]
 
 
 def test_redirected_call_id_is_found_after_the_alias_is_gone(harness):
@@ -151,3 +153,28 @@ def test_parent_in_a_deleted_program_is_not_found_in_the_requests_session(harnes
     harness.send(calls.DeleteProgram)
     reply = submit(harness, "a", "turn-2", parent="turn-1", alias=b"b", is_session_alias=True)
     assert getattr(reply, "code", None) == "program_finished"
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_late_call_of_an_ended_turn_leaves_the_session_to_the_next_turn(harness, has_takeover):
+    session = {"alias": b"session", "is_session_alias": True}
+    submit(harness, "s~plas-1", "subagent", **session)
+    [subagent_dispatch] = harness.host.take_commands(Dispatch)
+    submit(harness, "s~plas-1", "last", ends_program=True, **session)
+    harness.host.complete_next()
+    assert submit(harness, "s~plas-2", "next", **session).program_id == "s~plas-2"
+    harness.host.complete_next()
+    if has_takeover:
+        harness.fail_over()
+        harness.host.attach(build_finished(subagent_dispatch))
+    else:
+        harness.host.report(build_finished(subagent_dispatch))
+    assert submit(harness, "s~plas-3", "other", **session).program_id == "s~plas-2"
+
+
+def test_call_joins_no_program_whose_root_its_resubmission_could_not_name(harness):
+    """A follow-up by response ID has taken its parent's program into the session `second`."""
+    session = {"alias": b"second", "is_session_alias": True}
+    submit(harness, "first", "follow-up", **session)
+    harness.host.complete_next()
+    assert submit(harness, "second", "next", **session).program_id == "second"

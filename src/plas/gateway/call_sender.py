@@ -36,8 +36,8 @@ class CallSender(ABC):
         """Decode only what a lookup and a response need. Return false if that is invalid."""
 
     @abstractmethod
-    def compute_body_mac(self) -> Steps[bytes]:
-        """Return the `Submit.body_mac` of the whole body. Raises `HttpError`."""
+    def compute_body_macs(self) -> Steps[list[bytes]]:
+        """Return the whole body's `Submit.body_mac` in each fleet version. Raises `HttpError`."""
 
     @abstractmethod
     def _start_operation(self, request: Submit, on_error: Resubmitter) -> None: ...

@@ -21,6 +21,7 @@ from plas.gateway.sampling import (
     JsonObject,
     Parameters,
     Tool,
+    add_options,
     build_sampling,
     decode_tools_message,
     encode_canonical_options,
@@ -39,6 +40,17 @@ MAX_MESSAGE_COUNT = 20_000
 COMPRESSION_LEVEL = 1
 KEY_SALTS = {True: b"r", False: b"t"}
 """By `retains_prompt`, so that a retained prompt never extends one whose text will be dropped."""
+
+IGNORED_FIELDS = frozenset(
+    (
+        *("metadata", "safety_identifier", "user", "user_profile_id", "workspace_id", "betas"),
+        *("billing_policy", "access_programs", "diagnostics", "inference_geo", "speed"),
+        *("server_timeout_minutes", "fallbacks", "fallback_credit_token", "background_options"),
+        *("storage_routing", "cache_control", "prompt_cache_breakpoint", "prompt_cache_retention"),
+        *("prompt_cache_options", "max_tool_calls", "stream_options"),
+    )
+)
+"""Top-level fields without an effect on the output. Stored hashes depend on this set."""
 
 _MessageDecoder = msgspec.json.Decoder[ChatMessage]
 _message_decoder: _MessageDecoder = msgspec.json.Decoder(LenientMessage)
@@ -77,9 +89,12 @@ class CallInput(msgspec.Struct, gc=False):
     """Covers the messages, the parent's model, and even unchanged tools and instructions."""
     extensions: JsonObject | None = None
     """Further fields of the server's request. They override `parameters`."""
+    hashes_ignored_fields: bool = True
+    """The hashes cover the `IGNORED_FIELDS` of `extensions`, as before `CANONICAL_KEY_VERSION`."""
+    unhashed_options: JsonObject | None = None
+    """Further fields of the server's request, which are no part of the hashes."""
     thinking_budget_tokens: int | None = None
     disables_thinking: bool = False
-    """Requires `extensions`, so that `Sampling.options` is not empty."""
     truncates_prompt: bool = False
     returns_token_data: bool = False
     is_text_completion: bool = False
@@ -104,6 +119,11 @@ class CallInput(msgspec.Struct, gc=False):
         """Forward each of `options` that is enabled. A disabled one is no part of the hashes."""
         if enabled := {name: value for name, value in options.items() if value}:
             self.extensions, self.returns_token_data = (self.extensions or {}) | enabled, True
+        if options.get("logprobs") and options.get("top_logprobs") == 0:
+            self.unhashed_options = {"top_logprobs": 0}  # The default of llama.cpp is 20.
+
+    def has_ignored_fields(self) -> bool:
+        return not IGNORED_FIELDS.isdisjoint(self.extensions or ())
 
     def offers_tools(self) -> bool:
         return self.tools_message not in (None, NO_TOOLS_MESSAGE)
@@ -207,8 +227,9 @@ class PromptEncoder:
         parameters, parent = call.parameters, call.parent
         seed = xxh3_64_intdigest(parent.encode(), keys.checksum) if parent else keys.checksum
         tools_message = None if call.has_message_tools else call.tools_message
+        extensions, unhashed_options = _split_extensions(call)
         sampling = build_sampling(
-            parameters, tools_message, self._default_max_tokens, seed, call.extensions
+            parameters, tools_message, self._default_max_tokens, seed, extensions
         )
         # Stored calls have a `body_hash` of this form, so changing it breaks their resubmission.
         # It omits the default of `max_tokens`, which the configuration can change.
@@ -242,9 +263,8 @@ class PromptEncoder:
         unkeyed = _msgpack_encoder.encode((prompt_checksum, parent, sampling.options, unseeded))
         suffix += xxh3_128_digest(unkeyed)[:CHECKSUM_BYTES]
         submit.body_mac = self.hash.key_id + sha256(body).digest()[:KEY_BYTES] + suffix
-        if call.disables_thinking:  # After the hashes, which must match those of stored calls.
-            option = DISABLE_THINKING_OPTION.encode()
-            sampling.options = b'%b,"%b":true}' % (sampling.options[:-1], option)
+        if unhashed_options:
+            add_options(sampling, unhashed_options)
         submit.retains_prompt = call.retains_prompt
         submit.is_batch = call.service_tier == BATCH_TIER
         return submit
@@ -285,6 +305,18 @@ def decode_message(messages: Sequence[EncodedMessage], index: int) -> ChatMessag
 def build_message_count_error(message_count: int) -> HttpError:
     message = f"the prompt has {message_count} messages; the limit is {MAX_MESSAGE_COUNT}"
     return HttpError(413, "too_many_messages", message)
+
+
+def _split_extensions(call: CallInput) -> tuple[JsonObject | None, JsonObject]:
+    """Return the further fields of the server's request that the hashes cover, and the others."""
+    extensions, unhashed_options = call.extensions, dict(call.unhashed_options or ())
+    if extensions and not call.hashes_ignored_fields and call.has_ignored_fields():
+        extensions = dict(extensions)
+        for name in sorted(IGNORED_FIELDS.intersection(extensions)):
+            unhashed_options[name] = extensions.pop(name)
+    if call.disables_thinking:
+        unhashed_options[DISABLE_THINKING_OPTION] = True
+    return extensions, unhashed_options
 
 
 def _decode_new_messages(call: CallInput, is_incremental: bool) -> list[ChatMessage]:

@@ -138,9 +138,20 @@ def build_sampling(
                 for index, call in enumerate(tool_calls)
             ]
         )
+    _check_size(sampling)
+    return sampling
+
+
+def add_options(sampling: Sampling, options: JsonObject) -> None:
+    """`options` must be neither empty nor in `sampling.options` yet."""
+    start = sampling.options[:-1] + b"," if sampling.options else b"{"
+    sampling.options = start + _encoder.encode(options)[1:]
+    _check_size(sampling)
+
+
+def _check_size(sampling: Sampling) -> None:
     if len(sampling.options) + len(sampling.simulated_tool_calls) > MAX_OPTIONS_BYTES:
         raise build_request_error(f"the generation parameters exceed {MAX_OPTIONS_BYTES} bytes")
-    return sampling
 
 
 def encode_canonical_options(parameters: Parameters) -> bytes:

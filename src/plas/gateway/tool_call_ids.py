@@ -14,7 +14,13 @@ from plas.gateway.hashing import EncodedMessage
 from plas.gateway.identifiers import DERIVED_ID_PREFIX
 from plas.protocol.chat import ChatMessage
 from plas.protocol.routing import SUCCESSOR_SEPARATOR
-from plas.protocol.tool_call_ids import ToolLister, encode_base64, pack_server_id, unpack_server_id
+from plas.protocol.tool_call_ids import (
+    NAMED_FORMAT,
+    ToolLister,
+    encode_base64,
+    pack_server_id,
+    unpack_server_id,
+)
 
 TAG_PREFIX = "P-"
 
@@ -51,9 +57,18 @@ def restore_server_id(tool_call_id: str, list_tools: ToolLister) -> str:
     packed_id = tool_call_id[match.end() :]
     if match[1]:
         return packed_id
-    id_format = urlsafe_b64decode(match[2] + "AA")[_PROGRAM_BYTES] >> 4
-    server_id = unpack_server_id(id_format, packed_id, list_tools)
+    server_id = unpack_server_id(_decode_format(match[2]), packed_id, list_tools)
     return tool_call_id if server_id is None else server_id
+
+
+def is_named_id(tool_call_id: str) -> bool:
+    """Return whether the ID has a hash of its tool's name. Before 0.5.0, it had no tag instead."""
+    match = _match_tag(tool_call_id)
+    return bool(match and match[2] and _decode_format(match[2]) == NAMED_FORMAT)
+
+
+def _decode_format(tag: str) -> int:
+    return urlsafe_b64decode(tag + "AA")[_PROGRAM_BYTES] >> 4
 
 
 def find_program_tag(message: ChatMessage) -> str:

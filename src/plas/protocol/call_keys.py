@@ -17,11 +17,14 @@ DIGEST_BYTES = 8
 CALL_KEY_BYTES = 2 * DIGEST_BYTES
 ANY_CALL = b""
 """As the ID hash of a migrated key, matches every call ID that a client has chosen."""
+CANONICAL_KEY_VERSION = 6
+"""From this fleet version on, a new call's root does not depend on the encoding of its opening, its
+key in a session not on `prompt_cache_key`, and its hashes not on ignored fields."""
+_DERIVED_ROOT = "prompt-[0-9a-f]{16}"
 GENERATED_CALL_ID_PREFIX = "plas-"
-GENERATED_CALL_ID = re.compile(
-    f"{GENERATED_CALL_ID_PREFIX}[0-9a-f]{{20}}(?:-(prompt-[0-9a-f]{{16}}))?"
-)
+GENERATED_CALL_ID = re.compile(f"{GENERATED_CALL_ID_PREFIX}[0-9a-f]{{20}}(?:-({_DERIVED_ROOT}))?")
 """The ID that a gateway gives to a call without one. It can end with its program's root."""
+_match_derived_root = re.compile(_DERIVED_ROOT).fullmatch
 
 
 def is_generated_call_id(call_id: str) -> bool:
@@ -39,6 +42,11 @@ def get_root(program_key: str) -> str:
     """Return the part of a program's key or ID that it shares with its successors."""
     id_start = program_key.find(TENANT_SEPARATOR) + 1
     return program_key[:id_start] + program_key[id_start:].partition(SUCCESSOR_SEPARATOR)[0]
+
+
+def has_derived_root(program_key: str) -> bool:
+    """Return whether the root of a program's key or ID is a hash, and not a session's ID."""
+    return _match_derived_root(get_root(program_key).rpartition(TENANT_SEPARATOR)[2]) is not None
 
 
 def hash_id(text: str) -> bytes:

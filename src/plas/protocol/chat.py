@@ -130,13 +130,16 @@ def build_output_segment(text: str, tool_calls: bytes = b"") -> bytes:
 
 
 def _encode_tool_call(tool_call: ToolCall) -> bytes:
-    # Clients parse the arguments and serialize them again, so spacing and key order can change.
     function = tool_call.function
+    return function.name.encode() + encode_canonical_arguments(function.arguments)
+
+
+def encode_canonical_arguments(arguments: str) -> bytes:
+    """Clients parse the arguments and serialize them again, so spacing and key order can change."""
     try:
-        arguments = _canonical_encoder.encode(msgspec.json.decode(function.arguments))
+        return _canonical_encoder.encode(msgspec.json.decode(arguments))
     except (msgspec.DecodeError, RecursionError):
-        arguments = function.arguments.encode()
-    return function.name.encode() + arguments
+        return arguments.encode()
 
 
 def extend_content(

@@ -16,7 +16,7 @@ MAX_PACKED_LENGTH = 16
 SERVER_ID_PREFIXES = ("chatcmpl-tool-", "call_", "functions.", "toolu_", "")
 
 _VERBATIM, _EVEN_HEX, _ODD_HEX = _ENCODINGS = range(3)
-_NAMED_FORMAT = len(SERVER_ID_PREFIXES) * len(_ENCODINGS)
+NAMED_FORMAT = len(SERVER_ID_PREFIXES) * len(_ENCODINGS)
 """Kimi's `functions.NAME:INDEX`, which its template needs unchanged, with a hash of a long name."""
 _NAME_HASH_LENGTH = 10
 
@@ -34,13 +34,13 @@ def pack_server_id(server_id: str, tool_name: str) -> tuple[int, str] | None:
     if len(text) <= MAX_PACKED_LENGTH:
         return SERVER_ID_PREFIXES.index(prefix) * len(_ENCODINGS) + encoding, text
     if (match := _match_named_id(server_id)) and match[1] == tool_name:
-        return _NAMED_FORMAT, _hash_name(tool_name) + match[2]
+        return NAMED_FORMAT, _hash_name(tool_name) + match[2]
     return None
 
 
 def unpack_server_id(id_format: int, text: str, list_tools: ToolLister) -> str | None:
     """Undo `pack_server_id`. Return None if the text is invalid, or its tool is not listed."""
-    if id_format == _NAMED_FORMAT:
+    if id_format == NAMED_FORMAT:
         name = list_tools().get(text[:_NAME_HASH_LENGTH])
         server_id = f"functions.{name}:{text[_NAME_HASH_LENGTH:]}"
         return server_id if name and _match_named_id(server_id) else None

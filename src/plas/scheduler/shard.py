@@ -170,7 +170,7 @@ class Shard:
         self.prompt_cache = prompt_cache = PromptCache(self.limits.prompt_cache_bytes)
         self.volatile_prompts = VolatilePrompts(commits, prompt_cache, abandoned, time_scale)
         host_prompts = HostPrompts(commits, self.hosts, prompt_cache, self.volatile_prompts)
-        self.call_index = CallIndex(commits)
+        self.call_index = CallIndex(commits, self._guard.slot_maps if self._guard else None)
         context = PoolContext(
             settings,
             self.limits,

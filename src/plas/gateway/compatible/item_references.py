@@ -32,6 +32,8 @@ class ItemReferences:
         self._outputs: dict[_CallKey, Call | None] = {}
         """None stands for a call that its shard has deleted."""
         self.has_references = False
+        self.tags_named_ids = True
+        """False to translate as before 0.5.0. See `is_named_id`."""
         self.error: HttpError | None = None
         """The rejection of the request, unless it repeats a call."""
         self._missing: dict[_CallKey, tuple[str, ResponseId]] = {}
@@ -53,7 +55,7 @@ class ItemReferences:
         elif (output := self._outputs[key]) is None:
             self.error = _build_unknown_item_error(item_id)
             append_unresolved_item(messages, item)
-        elif resolved := _select_item(output, response_id, kind, index):
+        elif resolved := _select_item(output, response_id, kind, index, self.tags_named_ids):
             self._count_bytes(len(resolved.content or resolved.arguments))
             append_item(messages, resolved)
 
@@ -114,7 +116,9 @@ def _build_call_key(response_id: ResponseId) -> _CallKey:
     return response_id.model_index, response_id.program_id, response_id.call_id
 
 
-def _select_item(call: Call, response_id: ResponseId, kind: str, index: int) -> InputItem | None:
+def _select_item(
+    call: Call, response_id: ResponseId, kind: str, index: int, tags_named_ids: bool
+) -> InputItem | None:
     """If a stream has split the text or the reasoning, its first item resolves to all of it."""
     if kind == "msg":
         return None if index else InputItem(role="assistant", content=call.text)
@@ -125,7 +129,8 @@ def _select_item(call: Call, response_id: ResponseId, kind: str, index: int) -> 
         raise _build_unknown_item_error(response_id.encode_item_id(kind, index))
     tool_call_id, function = tool_calls[index].id, tool_calls[index].function
     if response_id.is_inferred:
-        tool_call_id = tag_tool_call_id(response_id.program_id, tool_call_id, function.name)
+        name = function.name if tags_named_ids else ""
+        tool_call_id = tag_tool_call_id(response_id.program_id, tool_call_id, name)
     return InputItem(
         "function_call", call_id=tool_call_id, name=function.name, arguments=function.arguments
     )

@@ -13,8 +13,9 @@ from plas.gateway.errors import decode_json
 from plas.gateway.hashing import EncodedMessage
 from plas.gateway.identifiers import DERIVED_ID_PREFIX, MAX_ID_LENGTH, find_bound_root, is_valid_id
 from plas.gateway.prompts import decode_message
+from plas.gateway.sampling import JsonObject
 from plas.protocol.call_keys import get_root
-from plas.protocol.chat import ChatMessage, build_message_segment
+from plas.protocol.chat import ChatMessage, build_message_segment, encode_canonical_arguments
 from plas.protocol.routing import SUCCESSOR_SEPARATOR, hash_session
 
 CODEX_PARENT_HEADER = b"x-codex-parent-thread-id"
@@ -45,7 +46,11 @@ class _EchoedRefusal(msgspec.Struct, gc=False):
     refusal: object = None
 
 
+_IGNORED_PART_FIELDS = ("cache_control", "prompt_cache_breakpoint")
+
 _refusal_decoder = msgspec.json.Decoder(_EchoedRefusal)
+_encode = msgspec.json.Encoder().encode
+_encode_sorted = msgspec.json.Encoder(order="sorted").encode
 
 
 def find_session(headers: dict[bytes, bytes]) -> Session | None:
@@ -73,6 +78,31 @@ def find_session_hash(headers: dict[bytes, bytes], tenant: str, program_id: str)
 def select_root(tenant: str, call_id: str, opening: Sequence[EncodedMessage]) -> str:
     """Return the root of a call that has neither a session nor a program tag."""
     return find_bound_root(call_id) or derive_root(tenant, opening)
+
+
+def canonicalize_opening(messages: Sequence[EncodedMessage]) -> list[bytes]:
+    """Return the messages up to the first user message, in one encoding for all equal JSON values.
+
+    It is frozen like `derive_root`. It is that of the vendors' SDKs for a message of a `role` and
+    a `content`, so most openings have the same root with and without this step.
+    """
+    opening = []
+    for index in range(len(messages)):
+        message = decode_message(messages, index)
+        if isinstance(message.content, list):
+            message.content = list(map(_canonicalize_part, message.content))
+        for tool_call in message.tool_calls or ():
+            arguments = encode_canonical_arguments(tool_call.function.arguments)
+            tool_call.function.arguments = arguments.decode()
+        opening.append(_encode(message))
+        if message.role == "user":
+            break
+    return opening
+
+
+def _canonicalize_part(part: JsonObject) -> JsonObject:
+    names = sorted(part.keys() - _IGNORED_PART_FIELDS, key=lambda name: (name != "type", name))
+    return {name: msgspec.Raw(_encode_sorted(part[name])) for name in names}
 
 
 def derive_root(tenant: str, messages: Sequence[EncodedMessage]) -> str:

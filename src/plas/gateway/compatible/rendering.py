@@ -52,6 +52,8 @@ class Renderer(ABC):
     program_id = ""
     is_inferred = False
     """If true, the IDs of tool calls carry `program_id`."""
+    tags_named_ids = True
+    """False for a call from before 0.5.0. See `is_named_id`."""
     slot_maps: SlotMapCache | None = None
     """Its model table supplies the index that a response ID of an earlier release contains."""
     _tokens: TokenStream | None = None
@@ -187,7 +189,9 @@ class Renderer(ABC):
         return tool_calls
 
     def _tag_tool_call_id(self, server_id: str, name: str) -> str:
-        return tag_tool_call_id(self.program_id, server_id, name) if self.is_inferred else server_id
+        if not self.is_inferred:
+            return server_id
+        return tag_tool_call_id(self.program_id, server_id, name if self.tags_named_ids else "")
 
     def _can_switch_channel(self, channel: int) -> bool:
         """Clients take a switch for the end of a tool call, so its arguments must be complete."""

@@ -59,6 +59,7 @@ class CompletionRequest(msgspec.Struct, gc=False):
     """Whether the prompt is stored even if the client has not named the call."""
     rejection: HttpError | None = None
     """Set if a part of the prompt is unavailable. Only the hashes of `call` are then valid."""
+    has_references: bool = False
 
     def bind_body_mac(self, body_mac: bytes, is_fork: bool) -> bytes:
         """Return the `body_mac` of `call` so that it covers all that defines a follow-up."""

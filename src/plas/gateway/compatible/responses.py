@@ -112,6 +112,7 @@ def decode_request(
         parent,
         requires_stored_text=True,
         rejection=references.error,
+        has_references=references.has_references,
     )
 
 

@@ -3,6 +3,9 @@
 from collections.abc import Awaitable, Callable
 from functools import partial
 from math import inf
+from typing import NoReturn
+
+from msgspec.structs import replace
 
 from plas.gateway.call_sender import CallSender
 from plas.gateway.compatible.delivery import Completion, ParentRead, StreamedCompletion
@@ -31,6 +34,7 @@ from plas.gateway.prompts import PromptEncoder, encode_whole_prompt
 from plas.gateway.steps import Resume, Steps
 from plas.protocol import calls
 from plas.protocol.call_keys import (
+    CANONICAL_KEY_VERSION,
     compute_call_digest,
     compute_model_digest,
     get_root,
@@ -51,6 +55,7 @@ class CompletionSender(CallSender):
         self.explicit_program_id = find_header_id(headers, PROGRAM_ID_HEADERS)
         self.session = None if self.explicit_program_id else find_session(headers)
         self.api = api
+        self.root_version = min(gateway.owners.slot_map.get_fleet_version(), CANONICAL_KEY_VERSION)
         self.decode = api.create_decoder(gateway, exchange)
         if call_id := find_header_id(headers, CALL_ID_HEADERS):
             self.request_hash = gateway.prompts.hash.hash_request(exchange.path, exchange.body)
@@ -114,10 +119,22 @@ class CompletionSender(CallSender):
             if load_error := (yield load_input):
                 raise load_error
 
-    def compute_body_mac(self) -> Steps[bytes]:
+    def compute_body_macs(self) -> Steps[list[bytes]]:
         request = yield from self.translate(self.decode, self.body)
-        submit = self.gateway.prompts.hash_call(self.tenant, request.call, True)
-        return request.bind_body_mac(submit.body_mac, is_fork=bool(self.find_fork_root()))
+        body_macs, is_fork = [], bool(self.find_fork_root())
+        for hashes_ignored_fields in {False, request.call.has_ignored_fields()}:
+            call = replace(request.call, hashes_ignored_fields=hashes_ignored_fields)
+            submit = self.gateway.prompts.hash_call(self.tenant, call, True)
+            body_macs.append(request.bind_body_mac(submit.body_mac, is_fork))
+        return body_macs
+
+    def deliver(self, call: calls.CallHashes) -> Steps[NoReturn]:
+        """The IDs in the response are those that the call's first request has got."""
+        renderer = self.identity.renderer
+        renderer.tags_named_ids = call.request_hash is not None
+        if call.digest is not None:
+            renderer.is_inferred = bool(call.digest)
+        return super().deliver(call)
 
     def read_parent_prompt(self, program_id: str) -> Steps[calls.Prompt | calls.Error]:
         """Wait until the parent is final, and read its text for a call of `program_id`."""
@@ -160,6 +177,7 @@ class CompletionSender(CallSender):
         lookup = super()._build_lookup(program_id, call_id)
         if self.is_inferred:
             self.mark_inferred(lookup)
+            lookup.root_version = self.root_version
         return lookup
 
     def _start_operation(self, request: Submit, on_error: Resubmitter) -> None:

@@ -56,6 +56,7 @@ def translate_completion(
 ) -> Steps[CompletionRequest]:
     path, decode = sender.exchange.path, partial(chat.decode_request)
     references = references or ItemReferences(sender.gateway, sender.exchange)
+    references.tags_named_ids = version > 4
     append_item = build_appender(path, version, references.append_item)
     if path == MESSAGES_PATH:
         item_format = replace(messages_items.ITEM_FORMAT, append_item=append_item)

@@ -12,7 +12,12 @@ from typing import Any
 from msgspec.structs import replace
 
 from plas.gateway.compatible.history import MIN_BODY_BYTES, cut_history
-from plas.gateway.compatible.programs import build_reply_alias, build_successor_id, select_root
+from plas.gateway.compatible.programs import (
+    build_reply_alias,
+    build_successor_id,
+    canonicalize_opening,
+    select_root,
+)
 from plas.gateway.compatible.requests import Api, CompletionRequest, Parent
 from plas.gateway.compatible.sender import CompletionSender
 from plas.gateway.context import Gateway
@@ -30,8 +35,13 @@ from plas.gateway.legacy import REUSE_CODES, deliver_duplicate_call, deliver_leg
 from plas.gateway.steps import Steps, run_steps
 from plas.gateway.submission.diversion import Diversion
 from plas.gateway.submission.repeats import deliver_if_admitted, deliver_repeat
-from plas.gateway.tool_call_ids import decode_program_tag, find_program_tag
-from plas.protocol.call_keys import describe_expired_call, get_root, is_generated_call_id
+from plas.gateway.tool_call_ids import decode_program_tag, find_program_tag, is_named_id
+from plas.protocol.call_keys import (
+    CANONICAL_KEY_VERSION,
+    describe_expired_call,
+    get_root,
+    is_generated_call_id,
+)
 from plas.protocol.calls import Error, Submit
 from plas.protocol.chat import ChatMessage
 
@@ -79,8 +89,10 @@ class Submission(CompletionSender):
         yield from self._look_up_and_submit(request, submit)
 
     def _look_up_and_submit(self, request: CompletionRequest, submit: Submit) -> Steps[None]:
-        if not self.has_generated_id and self.is_inferred and request.parent is None:
-            yield from self._look_up_other_roots(request, submit)
+        if not self.has_generated_id and self.is_inferred:
+            yield from deliver_if_admitted(self, self._list_joined_roots(submit.program_id))
+            if request.parent is None:
+                yield from self._look_up_other_roots(request, submit)
         if self._can_be_diverted(request, submit):
             has_history, probe = request.call.last_output is not None, partial(self._probe, request)
             submit = yield from Diversion(self, submit, has_history, probe).select_submit()
@@ -111,9 +123,26 @@ class Submission(CompletionSender):
             with suppress(HttpError):
                 output = self.identity.translate_last_output()
                 program_ids.append(self._select_tagged_program(output))
-            with suppress(HttpError):
-                program_ids.append(self._select_session_program() or self._derive_program())
+            program_ids.append(self._select_session_program())
+            for version in () if self.session else self._list_root_versions():
+                with suppress(HttpError):
+                    program_ids.append(self._derive_program(version))
+        elif self.is_inferred:
+            program_ids += self._list_joined_roots(program_ids[0])
         return list(filter(None, dict.fromkeys(program_ids)))
+
+    def _list_root_versions(self) -> tuple[int, ...]:
+        """Return the fleet versions by whose roots the fleet can have stored calls."""
+        if self.gateway.owners.slot_map.initial_fleet_version >= CANONICAL_KEY_VERSION:
+            return (CANONICAL_KEY_VERSION,)
+        return CANONICAL_KEY_VERSION - 1, CANONICAL_KEY_VERSION
+
+    def _list_joined_roots(self, program_id: str) -> list[str]:
+        """Return the other root to which an alias can have moved a call with a generated ID."""
+        if not is_generated_call_id(self.call_id):
+            return []
+        root = find_bound_root(self.call_id) or (self.session and self.session.root)
+        return [root] if root and root != get_root(program_id) else []
 
     def _look_up_rejected_request(self, rejection: HttpError) -> Steps[None]:
         program_ids = self._list_program_ids()
@@ -123,11 +152,17 @@ class Submission(CompletionSender):
     def _look_up_other_roots(self, request: CompletionRequest, submit: Submit) -> Steps[None]:
         output = request.call.last_output
         if output and output.tool_calls and find_program_tag(output):
-            return
+            # Before 0.5.0, an `item_reference` to such a tool call did not name its program.
+            has_named_id = any(is_named_id(tool_call.id) for tool_call in output.tool_calls)
+            if not (has_named_id and request.has_references):
+                return
         program_ids = [submit.program_id]
-        if submit.requires_program:  # An earlier attempt can have ignored the tag.
-            program_ids.append(self._derive_program())
-            yield from deliver_if_admitted(self, program_ids[1:])
+        # With `requires_program`, an earlier attempt can have ignored the tag.
+        if submit.requires_program or submit.root_version:
+            for version in self._list_root_versions():
+                if submit.root_version != version <= self.root_version:
+                    program_ids.append(self._derive_program(version))
+            yield from deliver_if_admitted(self, list(dict.fromkeys(program_ids))[1:])
         yield from deliver_legacy_call(self, known_roots=program_ids)
 
     def _translate_new_messages(self) -> Steps[tuple[CompletionRequest, Submit]]:
@@ -153,6 +188,7 @@ class Submission(CompletionSender):
         prompts, parent, program_id = self.gateway.prompts, request.parent, self.explicit_program_id
         self.set_identity(request.identity)
         request.call.is_volatile = self.has_generated_id and not request.requires_stored_text
+        request.call.hashes_ignored_fields = self.root_version < CANONICAL_KEY_VERSION
         submit = prompts.build_submit(
             self.tenant, program_id or "", self.call_id, request.call, not (parent or is_whole)
         )
@@ -198,7 +234,8 @@ class Submission(CompletionSender):
 
     def _start_program(self, request: CompletionRequest, submit: Submit) -> None:
         """Name a new program, unless the shard knows the one that produced the last output."""
-        submit.program_id, submit.requires_program = self._derive_program(), False
+        submit.program_id, submit.requires_program = self._derive_program(self.root_version), False
+        submit.root_version = self.root_version
         if submit.base_key:
             messages, stop = request.translate_last_exchange(), request.call.parameters.stop
             submit.alias = build_reply_alias(messages, stop)
@@ -223,10 +260,14 @@ class Submission(CompletionSender):
         """The ID of a diverted call has its root."""
         if self.session is None:
             return ""
-        return self._derive_program() if find_bound_root(self.call_id) else self.session.root
+        root = find_bound_root(self.call_id)
+        return build_successor_id(root, self.compute_call_digest()) if root else self.session.root
 
-    def _derive_program(self) -> str:
-        root = select_root(self.tenant, self.call_id, self.identity.translate_opening(None))
+    def _derive_program(self, root_version: int) -> str:
+        opening = self.identity.translate_opening(None)
+        if root_version >= CANONICAL_KEY_VERSION:
+            opening = canonicalize_opening(opening)
+        root = select_root(self.tenant, self.call_id, opening)
         return build_successor_id(root, self.compute_call_digest())
 
     def _submit(
@@ -253,6 +294,9 @@ class Submission(CompletionSender):
                 yield from deliver_repeat(self, error.stored_call)
             elif code in misses:
                 return submit.program_id
+            elif code == "root_outdated":
+                self.root_version = CANONICAL_KEY_VERSION
+                yield from self._translate_and_submit(None)
             elif code == "base_unknown" and submit.base_key:
                 submit = yield from self._add_whole_prompt(submit)
             elif code == "program_not_found" and submit.requires_program:
@@ -309,6 +353,7 @@ class Submission(CompletionSender):
         else:  # A resubmission finds the other root in the call's ID.
             submit.call_id = self.call_id = bind_call_id(self.call_id, get_root(program_id))
             self.mark_inferred(submit)
+            submit.root_version = 0
         submit.program_id = program_id
 
     def _move_to_successor(self, submit: Submit, cause: str) -> bool:

@@ -147,7 +147,7 @@ class Diversion:
         program_id = build_successor_id(location.root, sender.compute_call_digest())
         submit = replace(self._submit, program_id=program_id, call_id=sender.call_id)
         sender.mark_inferred(submit)
-        submit.is_diverted = True
+        submit.is_diverted, submit.root_version = True, 0
         return submit
 
     def _restore(self) -> Submit:

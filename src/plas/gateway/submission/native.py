@@ -83,9 +83,9 @@ class NativeSubmission(CallSender):
         self.model_name = identity.model or self.model_name
         return True
 
-    def compute_body_mac(self) -> Steps[bytes]:
+    def compute_body_macs(self) -> Steps[list[bytes]]:
         yield from ()
-        return self._translate().body_mac
+        return [self._translate().body_mac]
 
     def _translate(self) -> Submit:
         exchange = self.exchange

@@ -27,10 +27,10 @@ def deliver_repeat(
         if is_same_request(call.request_hash, sender.request_hash):
             sender.request_hash = call.request_hash  # It can be under another secret.
             yield from sender.deliver(call)
-        if not isinstance(rejection, DenseBodyError) and matches_body_mac(
-            call.body_mac, (yield from sender.compute_body_mac())
-        ):
-            yield from sender.deliver(call)
+        if not isinstance(rejection, DenseBodyError):
+            body_macs = yield from sender.compute_body_macs()
+            if any(matches_body_mac(call.body_mac, body_mac) for body_mac in body_macs):
+                yield from sender.deliver(call)
     raise rejection or sender.build_reuse_error()
 
 

@@ -1,6 +1,6 @@
 """Admits new calls, and with a first call its program."""
 
-from plas.protocol.call_keys import get_root
+from plas.protocol.call_keys import get_root, has_derived_root
 from plas.protocol.calls import Error, Submit, Wait
 from plas.protocol.routing import build_program_key, split_program_key
 from plas.protocol.segments import count_tokens, find_context_overflow
@@ -174,6 +174,7 @@ class Admission:
         self, program: Program, pool: ModelPool, request: Submit, now: float
     ) -> OpenCall:
         record = submission.build_call_record(program, request, pool.model, self._limits, now)
+        record.digest = self._programs.call_index.select_digest(request)
         record.variant = model_selection.select_variant(pool, program, request, now)
         call = OpenCall(
             program,
@@ -286,5 +287,11 @@ def _can_join(program: Program, request: Submit, other_key: str) -> bool:
 
     Under a fallback root, an equal reply of another root is a coincidence.
     """
-    is_movable = bool(request.retry_key) and not request.is_diverted
-    return is_movable or get_root(other_key) == get_root(program.key)
+    root = get_root(other_key)
+    if root == get_root(program.key):
+        return True
+    # A generated ID can hold a derived root, and its resubmission has the session's header.
+    is_of_other_session = request.is_session_alias and not (
+        has_derived_root(root) or split_program_key(root)[1].encode() == request.alias
+    )
+    return bool(request.retry_key) and not (request.is_diverted or is_of_other_session)

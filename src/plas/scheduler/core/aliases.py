@@ -68,14 +68,14 @@ class Aliases:
     def register_reply(self, program: Program, prompt: bytes, output_segment: bytes) -> None:
         """Register an inferred program after a call with the segments `prompt` has completed."""
         if program.record.session_alias:
-            self.register_session(program)
+            self._refresh_session(program)
         else:
             self._register(program, prompt[-SEGMENT_BYTES:] + output_segment)
 
     def restore_program(self, program: Program, summaries: list[CallSummary]) -> None:
         """Register a program that has a new owner, with the replies that a branch can continue."""
         if program.record.session_alias:
-            self.register_session(program)
+            self._refresh_session(program)
             return
         for summary in summaries[-RESTORED_REPLY_COUNT:]:
             if summary.status == "completed" and (summary.digest or program.record.is_inferred):
@@ -99,6 +99,16 @@ class Aliases:
             self._consumed[tenant, alias] = target
             if len(self._consumed) > MAX_ALIAS_COUNT:
                 self._consumed.popitem(last=False)
+
+    def _refresh_session(self, program: Program) -> None:
+        """Register `program` unless a later turn has replaced it.
+
+        A call of an earlier turn, such as a background subagent's, can complete at any time.
+        """
+        target = self.find(program.tenant, program.record.session_alias)
+        is_own = target is None or target.program_key == program.key
+        if is_own or (program.expects_calls() and target and not target.expects_calls):
+            self.register_session(program)
 
     def _pop_target(self, tenant: str, alias: bytes) -> AliasTarget | None:
         targets = self._targets.get((tenant, alias))

@@ -8,9 +8,10 @@ program, and remain with its tombstone.
 from collections.abc import Iterable
 
 from plas.protocol import call_keys
-from plas.protocol.call_keys import ANY_CALL, CALL_KEY_BYTES, build_call_keys
+from plas.protocol.call_keys import ANY_CALL, CALL_KEY_BYTES, CANONICAL_KEY_VERSION, build_call_keys
 from plas.protocol.calls import ProgramRequest, Submit
 from plas.protocol.routing import split_program_key
+from plas.protocol.slots import SlotMapCache
 from plas.scheduler.state.commits import CommitQueue
 from plas.scheduler.state.entities import Program
 from plas.store.interface import ReadResult
@@ -23,11 +24,18 @@ def get_call_digest(request: Submit) -> bytes:
     return request.call_digest or call_keys.compute_call_digest(request.call_id)
 
 
+def is_in_session(request: Submit) -> bool:
+    """Within a session, a call ID is unique whatever its `prompt_cache_key`."""
+    return request.is_session_alias or not call_keys.has_derived_root(request.program_id)
+
+
 def list_call_keys(program_key: str, request: ProgramRequest) -> tuple[bytes, ...]:
     """Return the keys under which the call of `request` can be indexed, in order of precedence."""
     if type(request) is not Submit or not request.is_inferred:
         return ()
     digests = [get_call_digest(request)]
+    if request.call_digest and is_in_session(request):
+        digests.append(call_keys.compute_call_digest(request.call_id))
     if not request.retry_key:
         digests.insert(0, call_keys.compute_model_digest(digests[0], request.model_name))
         digests += (
@@ -47,13 +55,27 @@ def decode_entries(result: ReadResult, program_key: str) -> dict[bytes, str]:
 
 
 class CallIndex:
-    def __init__(self, commits: CommitQueue) -> None:
+    def __init__(self, commits: CommitQueue, slot_maps: SlotMapCache | None) -> None:
         self._commits = commits
+        self._slot_maps = slot_maps
         self._program_keys: dict[bytes, str] = {}
         """The entries whose rows may be missing from the results of reads in flight."""
 
     def __len__(self) -> int:
         return len(self._program_keys)
+
+    def get_root_version(self) -> int:
+        """Return the `Submit.root_version` of the calls that the shard admits."""
+        if self._slot_maps is None:
+            return CANONICAL_KEY_VERSION
+        return min(self._slot_maps.current.get_fleet_version(), CANONICAL_KEY_VERSION)
+
+    def select_digest(self, request: Submit) -> bytes:
+        """Return the digest for the new call of `request`."""
+        is_canonical = self.get_root_version() == CANONICAL_KEY_VERSION
+        if request.call_digest and request.is_inferred and is_canonical and is_in_session(request):
+            return call_keys.compute_call_digest(request.call_id)
+        return get_call_digest(request)
 
     def find_program(self, keys: tuple[bytes, ...], stored: dict[bytes, str]) -> str | None:
         """`stored` must have the entries for `keys` that the commit completing now has read."""

@@ -7,10 +7,11 @@ from plas.protocol import calls
 from plas.protocol.call_keys import describe_expired_call, get_root, is_generated_call_id
 from plas.protocol.calls import ProgramRequest, Wait
 from plas.protocol.engines import Poll
+from plas.protocol.moves import Redirect
 from plas.protocol.routing import SESSION_SEPARATOR, build_program_key, build_stored_id
 from plas.scheduler.core import model_selection, submission
 from plas.scheduler.core.admission import Admission
-from plas.scheduler.core.call_index import get_call_digest
+from plas.scheduler.core.call_index import get_call_digest, is_in_session
 from plas.scheduler.core.call_views import describe_open_call
 from plas.scheduler.core.late_changes import LateChanges
 from plas.scheduler.core.lifecycle import Lifecycle
@@ -115,6 +116,9 @@ class RequestHandler:
             self._programs.add_forwarding_record(program, request.session_hash, now)
             self._answer_from_tombstone(peer, request, program)
             return
+        if request.root_version > (root_version := self._programs.call_index.get_root_version()):
+            self._commits.add_reply(peer, Redirect(request.request_id, map_version=-1))
+            return
         waiter = Waiter(peer, request.request_id, request.wait)
         if request.is_session_alias and _collides_with_explicit_program(program, request):
             raise RequestError("program_finished", "another client has named this program")
@@ -147,6 +151,8 @@ class RequestHandler:
             if isinstance(abandoned.call, CallSummary):
                 number = self._commits.transaction.number
                 self._abandoned.record_recipient(abandoned, waiter, number)
+        elif 0 < request.root_version < root_version:
+            raise RequestError("root_outdated", "the fleet version has changed the call's root")
         elif target is not program and get_root(target.key) != get_root(program.key):
             # A resend must compute the call key of `target`, and reach its shard after a resize.
             reply = calls.Error(request.request_id, "other_program", "", 0.0, target.program_id)
@@ -408,15 +414,10 @@ def _repeats_expired_call(program: Program, request: calls.Submit) -> bool:
 
 
 def _has_namesake_call(program: Program, request: calls.Submit) -> bool:
-    """Return whether `program` has the ID of `request` for a call with another index entry.
-
-    Within a session, a call ID is unique whatever its `prompt_cache_key`.
-    """
-    if request.is_session_alias:
-        return False
+    """Return whether `program` has the ID of `request` for a call with another index entry."""
     call = submission.find_call(program, request.call_id)
     digest = call and (call.record if isinstance(call, OpenCall) else call).digest
-    return bool(digest) and digest != get_call_digest(request)
+    return bool(digest) and digest != get_call_digest(request) and not is_in_session(request)
 
 
 def _build_unknown_call_error(program: Program, call_id: str) -> RequestError:

@@ -9,7 +9,6 @@ from plas.protocol.calls import CallHashes, Error, ErrorCode, PromptKey, Submit
 from plas.protocol.chat import measure_content
 from plas.protocol.segments import SEGMENT_BYTES, find_context_overflow
 from plas.protocol.settings import Limits
-from plas.scheduler.core.call_index import get_call_digest
 from plas.scheduler.state.commits import CommitQueue
 from plas.scheduler.state.entities import OpenCall, Program
 from plas.scheduler.state.history import decode_summary, iterate_newest_first
@@ -118,9 +117,23 @@ def find_submitted_call(program: Program, request: Submit) -> OpenCall | CallSum
         return None
     check_not_deleted(program, request.call_id)
     known = call.record if isinstance(call, OpenCall) else call
-    if (known.body_hash, known.body_mac) != (request.body_hash, request.body_mac):
+    has_same_hashes = (known.body_hash, known.body_mac) == (request.body_hash, request.body_mac)
+    if not has_same_hashes or _has_other_id_format(known, request):
         raise CallIdReusedError(program, known)
     return call
+
+
+def _has_other_id_format(call: CallRecord | CallSummary, request: Submit) -> bool:
+    """Return whether the gateway needs the hashes of `call` to render the IDs of its first reply.
+
+    Those depend on the release that has admitted the call, and on whether its program was inferred.
+    """
+    is_inferred = request.is_inferred or request.is_indexed
+    if not request.request_hash or (request.is_lookup and not is_inferred):  # It has the hashes.
+        return False
+    if call.request_hash is None and is_inferred:
+        return True
+    return call.digest is not None and bool(call.digest) != is_inferred
 
 
 def find_prompt_overflow(call: OpenCall, limits: Limits) -> str | None:
@@ -192,7 +205,6 @@ def build_call_record(
         body_mac=request.body_mac,
         retry_key=request.retry_key,
         ends_program=request.ends_program,
-        digest=get_call_digest(request),
         is_volatile=request.is_volatile,
         created_unix_s=request.created_unix_s,
         text_bytes=0 if request.is_volatile else measure_content(request.content),

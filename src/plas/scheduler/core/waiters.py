@@ -144,7 +144,10 @@ class Waiters:
         if result_waiters := call.program.result_waiters:
             waiters = self._unregister(result_waiters.pop(result.sequence - 1, ()))
             for index, waiter in enumerate(waiters):
-                self._reply(index, waiter, Results(waiter.request_id, [result]), result)
+                if call.record.index in call.program.record.deleted_indexes:
+                    self.add_result_waiter(call.program, waiter, result.sequence)
+                else:
+                    self._reply(index, waiter, Results(waiter.request_id, [result]), result)
 
     def end_program(self, program: Program) -> None:
         """Answer every request that still waits on a program that has ended or was deleted."""
