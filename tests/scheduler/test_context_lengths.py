@@ -49,7 +49,7 @@ def test_only_the_longest_server_may_lower_max_tokens(build_harness):
     assert harness.get_call("c0").status == "completed"
 
 
-@pytest.mark.parametrize("has_open_parent", [True])
+@pytest.mark.parametrize("has_open_parent", [False, True])
 def test_prompt_far_beyond_every_context_reaches_no_server(build_harness, has_open_parent):
     harness, hosts = build_servers(build_harness, 8192)
     if has_open_parent:

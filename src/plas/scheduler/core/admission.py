@@ -119,7 +119,7 @@ class Admission:
         if not program.record.call_count:
             settings = self._pools.get_tenant_settings(program.tenant)
             program.record.is_batch = request.is_batch or settings.service_class == "batch"
-            if not self._admit_program(program, pool, request, waiter, now):
+            if not self._admit_program(call, pool, request, waiter, now):
                 return
             self._aliases.discard_session(program)
         else:
@@ -187,8 +187,8 @@ class Admission:
         if submission.is_parent_completed(program, record):
             if record.parent is not None and not submission.extends_last_call(program, record):
                 submission.reserve_scan(self._commits, program, len(program.history))
-            pool.runnable_calls.resolve_prompt(call)
-            if message := submission.find_prompt_overflow(call, self._limits):
+            message = pool.runnable_calls.resolve_prompt(call)
+            if message := message or submission.find_prompt_overflow(call, self._limits):
                 raise RequestError("context_limit_exceeded", message)
         elif (parent := program.open_calls.get(record.parent or "")) is not None:
             parent_tokens = parent.prompt_tokens or parent.known_prompt_tokens
@@ -200,19 +200,20 @@ class Admission:
         return call
 
     def _admit_program(
-        self, program: Program, pool: ModelPool, request: Submit, waiter: Waiter, now: float
+        self, call: OpenCall, pool: ModelPool, request: Submit, waiter: Waiter, now: float
     ) -> bool:
         """Return false if the program waits in the queue. A rejection raises `RequestError`."""
+        program = call.program
         can_wait = program.record.is_batch and request.waits_for_admission
         waited_s = self.queue.claim_reservation(program, pool, now)
         if waited_s is None:
             is_behind = can_wait and self.queue.has_tenant(pool, program.tenant)
-            if not is_behind and (outcome := self._find_rejection(program, pool, now)):
+            if not is_behind and (outcome := self._find_rejection(call, pool, now)):
                 if not can_wait:
                     raise self._reject_program(program, *outcome, now)
                 is_behind = True
             if is_behind:
-                self.queue.add_request(program, pool, waiter.peer, request, now)
+                self.queue.add_request(call, pool, waiter.peer, request, now)
                 return False
             if program.record.is_batch:
                 waited_s = self.queue.take_earlier_wait_s(program, request, now)
@@ -222,13 +223,13 @@ class Admission:
         return True
 
     def _find_rejection(
-        self, program: Program, pool: ModelPool, now: float
+        self, call: OpenCall, pool: ModelPool, now: float
     ) -> tuple[ModelPool, tuple[str, float]] | None:
         """Return the pool that rejects the program, the reason and the delay, or else admit it."""
         if not pool.expects_service(now):
             return pool, ("no_engines", NO_ENGINES_RETRY_AFTER_S * self._statistics.time_scale)
-        is_retry = self._statistics.was_rejected(program)
-        return self._pool_admission.admit_program(program, pool, is_retry, now)
+        is_retry = self._statistics.was_rejected(call.program)
+        return self._pool_admission.admit_program(call.program, pool, is_retry, now, call)
 
     def _reject_program(
         self, program: Program, pool: ModelPool, rejection: tuple[str, float], now: float
@@ -246,7 +247,7 @@ class Admission:
     def _admit_further_call(self, call: OpenCall, pool: ModelPool, now: float) -> None:
         program, prompt_tokens = call.program, call.prompt_tokens or call.known_prompt_tokens
         retry_after_s = pool.policy.check_call(
-            call.member, prompt_tokens, now, program.record.is_batch
+            call.member, prompt_tokens, now, program.record.is_batch, call
         )
         cause = "the shard is at its limit on programs with an open call"
         if retry_after_s is None and pool.model not in program.members:

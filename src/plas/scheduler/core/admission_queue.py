@@ -13,11 +13,12 @@ import msgspec
 from plas.policy.heap import KeyedHeap
 from plas.protocol.calls import AdmissionPending, Submit
 from plas.protocol.moves import Redirect
+from plas.protocol.sampling import Sampling
 from plas.scheduler.pools.admission import PoolAdmission
 from plas.scheduler.pools.pool import ModelPool
 from plas.scheduler.pools.registry import ModelPools
 from plas.scheduler.state.commits import CommitQueue
-from plas.scheduler.state.entities import Program, create_program
+from plas.scheduler.state.entities import OpenCall, Program, create_program
 
 POLL_INTERVAL_S = 0.05
 """Model seconds between two checks of a tenant's first waiting program."""
@@ -41,8 +42,22 @@ def _build_retry_key(program: Program, request: Submit) -> RetryKey:
     return program.tenant, request.retry_key or program.key
 
 
+def _strip_call(call: OpenCall, program: Program) -> OpenCall:
+    """Return a call of `program` that needs the same engines as `call`, and has no content."""
+    sampling = Sampling(
+        call.record.sampling.max_tokens,
+        has_default_max_tokens=call.record.sampling.has_default_max_tokens,
+        context_tokens=call.record.sampling.context_tokens,
+    )
+    record = msgspec.structs.replace(call.record, segments=b"", sampling=sampling)
+    return OpenCall(
+        program, call.member, record, b"", call.prompt_tokens, is_streaming=call.is_streaming
+    )
+
+
 class WaitingProgram(msgspec.Struct, gc=False, eq=False):
     program: Program
+    first_call: OpenCall
     queue_key: QueueKey
     retry_key: RetryKey
     started_at: float
@@ -112,8 +127,9 @@ class AdmissionQueue:
         return list(self._by_key.values())
 
     def add_request(
-        self, program: Program, pool: ModelPool, peer: int, request: Submit, now: float
+        self, call: OpenCall, pool: ModelPool, peer: int, request: Submit, now: float
     ) -> None:
+        program = call.program
         request_id, retry_key = request.request_id, _build_retry_key(program, request)
         self.remove_request(peer, request_id)  # The network can repeat a request.
         if (waiting := self._by_key.get(program.key)) is None:
@@ -122,7 +138,9 @@ class AdmissionQueue:
             program = create_program(program.key, program.tenant, program.program_id, now)
             program.record.is_batch = True
             started_at = self._ended_waits.take_start_time(retry_key, now)
-            waiting = WaitingProgram(program, queue_key, retry_key, started_at)
+            waiting = WaitingProgram(
+                program, _strip_call(call, program), queue_key, retry_key, started_at
+            )
             self._by_key[program.key] = waiting
             queue = self._queues.setdefault(queue_key, _TenantQueue(self._virtual_time))
             queue.programs.push(waiting, started_at)
@@ -198,7 +216,7 @@ class AdmissionQueue:
         if (
             not pool.expects_service(now)
             or pool.tenant_limits.check_new_program(program.tenant, now, reserved_count)
-            or self._admission.admit_program(program, pool, False, now)
+            or self._admission.admit_program(program, pool, False, now, waiting.first_call)
         ):
             return False
         waiting.reserved_at = now
