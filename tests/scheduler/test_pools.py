@@ -272,3 +272,8 @@ def test_server_that_restarts_with_another_model_gets_only_calls_of_that_one(har
         assert harness.run_call(f"c{index}", "large", parent=f"c{index - 1}") == "large"
     usable_engines = harness.shard.pools.by_model["small"].engines.usable
     assert harness.host.spec.name in [engine.spec.name for engine in usable_engines]
+
+
+def test_dispatch_names_the_model_that_an_alias_has_selected(harness):
+    harness.call("c0", "agent")
+    assert [dispatch.model for dispatch in harness.host.take_commands(Dispatch)] == ["large"]

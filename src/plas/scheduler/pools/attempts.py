@@ -157,6 +157,7 @@ class Attempts:
             variant=record.variant,
             stored=stored,
             stream_routes=list_stream_routes(call) if call.streams else (),
+            model=call.member.model,
         )
         if engine.spec.host_tier is not None and not engine.spec.is_server:
             dispatch.transfer_tokens = self.transfers.request_context(call, engine, attempt_id)
