@@ -8,6 +8,7 @@ import pytest
 from plas.engine.adapter.attempt import compute_call_service_us
 from plas.engine.adapter.conversation import TEMPLATE_TOKENS
 from plas.engine.adapter.health import PROBE_INTERVAL_S
+from plas.scheduler.state.retries import MIN_ERROR_COUNT
 from tests.engine.helpers import TIMEOUT_S, build_request, wait_until
 from tests.engine.mock_server import CACHED_TOKENS, CONTEXT_TOKENS, build_text
 from tests.engine.server_fleet import Fleet
@@ -156,8 +157,9 @@ def test_error_that_follows_a_request_fails_only_that_request(fleet):
     servers = fleet.create_servers(4)
     fleet.start()
     call = fleet.client.run_call("poison", "c0", build_request("error", 4))
-    assert (call.status, call.attempt_count) == ("failed", 3)
-    assert sorted(len(server.requests) for server in servers) == [0, 1, 1, 1]
+    assert (call.status, call.attempt_count) == ("failed", MIN_ERROR_COUNT)
+    request_counts = [len(server.requests) for server in servers]
+    assert (min(request_counts), sum(request_counts)) == (1, MIN_ERROR_COUNT)
     assert "has left" not in fleet.read_engine_log()
 
 

@@ -6,7 +6,7 @@ import signal
 from playwright.sync_api import expect
 
 from plas.client import CallRequest, Client, Simulation
-from plas.scheduler.state.retries import MAX_SERVER_ERRORS
+from plas.scheduler.state.retries import MIN_ERROR_COUNT
 from tests.models.fleet import ModelFleet, build_messages
 from tests.operations.browser import get_cells, open_dashboard
 from tests.operations.helpers import (
@@ -117,7 +117,7 @@ def test_a_servers_errors_are_shown_without_their_text(tmp_path, page):
         error = fleet.send_chat("large", build_messages("error")).json()["error"]
         open_dashboard(page, fleet.cluster.url)
         expect(page.locator("#engines tbody tr").first).to_contain_text("status 500")
-        expect(get_cells(page, "engines", "large").nth(7)).to_have_text(str(MAX_SERVER_ERRORS))
+        expect(get_cells(page, "engines", "large").nth(7)).to_have_text(str(MIN_ERROR_COUNT))
         expect(get_cells(page, "engines", "small").nth(7)).to_have_text("0")
         expect(page.locator("#totals")).to_contain_text("1 with errors")
         assert "mock error" in error["message"]

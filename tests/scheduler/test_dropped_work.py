@@ -6,7 +6,6 @@ from plas.protocol import calls
 from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.settings import Limits
 from plas.scheduler.state.abandoned import RETRY_WINDOW_S
-from plas.scheduler.state.retries import MAX_SERVER_ERRORS
 from tests.scheduler.test_volatile_prompts import submit
 
 
@@ -41,11 +40,3 @@ def test_running_call_survives_the_retirement_of_its_model(harness):
     table = ModelTable(1, (ModelEntry(harness.host.spec.model, is_retired=True),))
     harness.shard.apply_model_table(table, harness.now)
     assert harness.get_call("c0").status != "cancelled"
-
-
-@mark_open_bug("transient server errors cannot be told from those that the request causes")
-def test_call_survives_a_burst_of_server_errors(harness):
-    harness.submit("c0")
-    for _ in range(MAX_SERVER_ERRORS):
-        harness.host.complete_next(outcome="errored", error_status=500)
-    assert harness.get_call("c0").status != "failed"

@@ -17,6 +17,7 @@ from plas.protocol.engines import (
 from plas.protocol.frames import ReportFrame
 from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.priority import PREEMPTED_CAUSE
+from plas.scheduler.state.retries import MAX_RETRY_DELAY_S, MIN_ERROR_COUNT
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 
 
@@ -93,14 +94,17 @@ def test_takeover_waits_for_the_hosts_even_if_the_log_names_no_model(harness):
     assert harness.submit("c0")[0].call.status == "waiting"
 
 
-def test_call_that_three_servers_answer_with_an_error_fails_without_a_charge(harness):
+def test_call_that_every_server_answers_with_an_error_fails_without_a_charge(harness):
     for _ in range(3):
         harness.add_host()
     harness.submit("c0")
     fields = {"outcome": "errored", "service_us": 0, "reason": "HTTP 500", "error_status": 500}
-    peers = [peer for _ in range(3) for peer in harness.complete_all(**fields)]
+    peers = []
+    for _ in range(MIN_ERROR_COUNT):
+        peers += harness.complete_all(**fields)
+        harness.advance(MAX_RETRY_DELAY_S, *harness.hosts.values())
     call = harness.get_call("c0")
-    assert len(set(peers)) == 3
+    assert len(set(peers)) == 4
     assert (call.status, call.error, call.error_status) == ("failed", "HTTP 500", 500)
     assert harness.get_service_us() == 0
 

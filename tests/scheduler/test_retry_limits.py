@@ -8,7 +8,9 @@ from plas.protocol.priority import PREEMPTED_CAUSE
 from plas.protocol.settings import HOST_TIMEOUT_S
 from plas.scheduler.state.retries import (
     ISOLATION_LOSS_COUNT,
+    MAX_ERROR_COUNT,
     MAX_LOSS_COUNT,
+    MIN_ERROR_COUNT,
     MIN_REJECTION_COUNT,
     REJECTION_TIMEOUT_S,
     STRICT_ISOLATION_LOSS_COUNT,
@@ -168,3 +170,54 @@ def test_long_calls_outlast_any_number_of_shared_crashes(build_harness, crash_s,
                 del running[item.program_id]
                 harness.host.report(build_finished(item, "lost" if is_crash else "completed"))
     assert [status for status, _ in list_results(harness)] == ["completed", "failed", "completed"]
+
+
+def run_with_errors(harness, duration_s, is_failing, status=500):
+    """End each attempt within a second, with an error if `is_failing(dispatch, elapsed_s)`."""
+    for elapsed_s in range(duration_s):
+        for item in harness.host.take_commands(Dispatch):
+            error = {"outcome": "errored", "error_status": status}
+            harness.host.report(
+                build_finished(item, **(error if is_failing(item, elapsed_s) else {}))
+            )
+        harness.advance(1, harness.host)
+
+
+@pytest.mark.parametrize(("status", "burst_s"), [(500, 10), (None, 85), (502, 85), (504, 85)])
+def test_call_survives_a_burst_of_server_errors(harness, status, burst_s):
+    harness.submit("c0")
+    run_with_errors(harness, 120, lambda _, elapsed_s: elapsed_s < burst_s, status)
+    assert harness.get_call("c0").status == "completed"
+
+
+def test_calls_survive_minutes_in_which_every_call_gets_an_error(harness):
+    submit_calls(harness)
+    run_with_errors(harness, 280, lambda _, elapsed_s: elapsed_s < 240)
+    assert {status for status, _ in list_results(harness)} == {"completed"}
+
+
+def test_call_survives_errors_from_which_other_calls_recover(harness):
+    def is_failing(dispatch, _elapsed_s):
+        return dispatch.attempt < (MAX_ERROR_COUNT if dispatch.program_id == "unlucky" else 2)
+
+    harness.program_id = "unlucky"
+    harness.submit("c0")
+    for index in range(36):
+        harness.program_id = f"other{index}"
+        harness.submit("c0")
+        run_with_errors(harness, 10, is_failing)
+    harness.program_id = "unlucky"
+    assert harness.get_call("c0").status == "completed"
+
+
+@pytest.mark.parametrize(("status", "attempt_count"), [(500, MIN_ERROR_COUNT), (None, 9)])
+def test_error_that_only_one_call_always_gets_is_its_answer(harness, status, attempt_count):
+    submit_calls(harness)
+    run_with_errors(harness, 120, lambda item, _: item.program_id == "fatal", status)
+    assert list_results(harness) == [("completed", 1), ("failed", attempt_count), ("completed", 1)]
+
+
+def test_calls_that_each_cause_their_own_errors_become_final(harness):
+    submit_calls(harness)
+    run_with_errors(harness, 400, lambda *_: True)
+    assert set(list_results(harness)) == {("failed", MAX_ERROR_COUNT)}

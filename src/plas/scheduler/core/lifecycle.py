@@ -45,7 +45,6 @@ from plas.scheduler.state.history import (
 from plas.scheduler.state.records import CallSummary
 from plas.scheduler.state.retries import (
     MAX_LOSS_COUNT,
-    is_recovery,
     record_failure,
 )
 from plas.scheduler.state.streams import count_previewed_tokens
@@ -178,8 +177,8 @@ class Lifecycle:
             if report is not None and report.variant:
                 call.record.variant = report.variant
                 pool.engines.variants.add_name(report.variant, now)
-            if report is not None and is_recovery(call, report):
-                pool.recovered_at = now
+            if report is not None and report.outcome == "completed":
+                pool.outcomes.record_completion(call, report, now)
             if report is None and call.loss_count < MAX_LOSS_COUNT:
                 pool.runnable_calls.enqueue_call(call, now)
             elif report is None:
@@ -203,7 +202,7 @@ class Lifecycle:
         elif report.outcome == "failed":
             can_retry = self._require_larger_context(call, engine, report)
         else:
-            can_retry = record_failure(call, report, pool.recovered_at, now)
+            can_retry = record_failure(call, report, pool.outcomes, now)
         if not can_retry:
             error, error_status = report.finish_reason, report.error_status
             self.start_calls(self._terminate_call(call, "failed", error, now, error_status), now)

@@ -18,6 +18,7 @@ from plas.scheduler.state.entities import EngineHandle, PoolMember, Program
 from plas.scheduler.state.host_prompts import HostPrompts
 from plas.scheduler.state.hosts import HostLinks
 from plas.scheduler.state.records import PoolRecord
+from plas.scheduler.state.retries import PoolOutcomes
 from plas.scheduler.state.usage import UsageTotals
 
 
@@ -47,8 +48,7 @@ class ModelPool:
         """Set while the model is retired or replaced."""
         self.expects_engines_until = now
         """Until then, the pool admits new programs even without an engine."""
-        self.recovered_at = 0.0
-        """When a call has last completed after a server's 429 or 503."""
+        self.outcomes = PoolOutcomes()
         self.members: dict[PoolMember, Program] = {}
         """The live programs that have called the model."""
         self.batch_member_count = 0

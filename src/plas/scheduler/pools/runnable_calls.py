@@ -79,7 +79,7 @@ class RunnableCalls:
     def enqueue_call(self, call: OpenCall, now: float) -> None:
         member = call.member
         has_needs = call.record.variant or call.min_context_tokens
-        if self._is_awaiting_prompt_or_export(call, now) or (
+        if self._is_suspended(call, now) or (
             has_needs and self._is_awaiting_engine(call, self._engines.is_context_absent, now)
         ):
             call.phase, call.prompt = CallPhase.SUSPENDED, b""
@@ -162,12 +162,12 @@ class RunnableCalls:
         self._deferral_ticks[program] = DEFERRAL_TICKS
 
     def _resume_suspended_calls(self, now: float) -> None:
-        """Queue the calls that no longer wait for an engine, a prompt or an export."""
+        """Queue the calls that no longer wait for an engine, a prompt, a retry or an export."""
         if not self.suspended_calls:
             return
         is_context_absent = cache(self._engines.is_context_absent)
         for call in sorted(self.suspended_calls, key=attrgetter("wait_started_at")):
-            if self._is_awaiting_prompt_or_export(call, now):
+            if self._is_suspended(call, now):
                 continue
             # If each call waited for its own threshold, they would overlap as before.
             self._deferral_ticks.pop(call.program, None)
@@ -185,6 +185,6 @@ class RunnableCalls:
     def _is_overdue(self, call: OpenCall, now: float) -> bool:
         return now - call.wait_started_at >= self._promotion_threshold_s
 
-    def _is_awaiting_prompt_or_export(self, call: OpenCall, now: float) -> bool:
+    def _is_suspended(self, call: OpenCall, now: float) -> bool:
         is_deferred = call.program in self._deferral_ticks and not self._is_overdue(call, now)
-        return is_deferred or call.awaits_prompt
+        return is_deferred or call.awaits_prompt or now < call.retry_at

@@ -27,7 +27,7 @@ class CallPhase(Enum):
     HELD = auto()  # It is runnable, but the hosts have not attached since a takeover.
     DEFERRED = auto()  # It is runnable, but its program is at the limit on concurrent calls.
     ISOLATED = auto()  # It is runnable, but another call that keeps being lost runs first.
-    SUSPENDED = auto()  # It is runnable, but waits for a larger engine, its prompt or an export.
+    SUSPENDED = auto()  # It is runnable, but waits for an engine, its prompt, a retry or an export.
     QUEUED = auto()  # The policy has it.
     BOUND = auto()  # It has an open attempt.
     FINAL = auto()
@@ -194,6 +194,10 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     logged_state: CallUpdate | None = None
     """The state of `record` in the log, or None before the call's first commit."""
     error_count: int = 0
+    repeated_error_count: int = 0
+    first_errored_at: float = 0.0
+    pool_error_count: int = 0
+    retry_at: float = 0.0
     loss_count: int = 0
     shared_loss_count: int = 0
     lost_at: float = 0.0
@@ -211,6 +215,8 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     """While its parent is open, the size of its prompt without the outputs that are not final."""
     cached_tokens: int = 0
     """That of its latest `Progress`."""
+    server_prompt_tokens: int = 0
+    """A real server's count of the prompt, once one has reported it."""
 
     def get_attempt_id(self) -> int | None:
         return None if self.attempt is None else self.attempt.record.attempt_id

@@ -1,11 +1,22 @@
 """Limits on the attempts of a call that real servers fail, reject or crash on."""
 
+import msgspec
+
 from plas.protocol.engines import OVERLOAD_STATUSES, SERVER_QUEUE_CAUSE, Finished
 from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
 from plas.scheduler.state.entities import OpenCall
 
-MAX_SERVER_ERRORS = 3
-"""A call fails once healthy servers have answered it with an error this many times."""
+MIN_ERROR_COUNT = 6
+"""An error is a call's answer once healthy servers have given it this many times in a row. The
+count restarts whenever other calls show that the fleet is the cause."""
+MAX_ERROR_COUNT = 16
+"""A call fails at this many errors in any case, since several calls can each cause their own."""
+IMMEDIATE_RETRY_COUNT = 2
+MAX_RETRY_DELAY_S = 30.0
+"""Later retries wait for 2 s, and then twice as long each time."""
+UNANSWERED_STATUSES = (None, 502, 504)
+UNANSWERED_TIMEOUT_S = 90.0
+"""A reset, a timeout or a proxy's error is no answer, and must also recur for this long."""
 MIN_REJECTION_COUNT = 5
 REJECTION_TIMEOUT_S = 90.0
 """A call fails once servers that accept other requests have answered it with 429 or 503 this many
@@ -20,6 +31,23 @@ STRICT_ISOLATION_LOSS_COUNT = 12
 this count on, each loss starts another isolation, and counts only if the call ran in isolation."""
 MAX_LOSS_COUNT = 16
 """A call that has been lost this often is taken for the cause, and fails."""
+
+
+class PoolOutcomes(msgspec.Struct):
+    """What the other calls of a model show about the cause of one call's failures."""
+
+    completed_at: float = 0.0
+    rejection_recovered_at: float = 0.0
+    error_recovered_at: float = 0.0
+    """When a call has last completed: at all, after a 429 or 503, and after another error."""
+    error_count: int = 0
+
+    def record_completion(self, call: OpenCall, report: Finished, now: float) -> None:
+        self.completed_at = now
+        if report.was_rejected or call.rejection_count:
+            self.rejection_recovered_at = now
+        if call.error_count:
+            self.error_recovered_at = now
 
 
 def needs_isolation(call: OpenCall, promotion_threshold_s: float, now: float) -> bool:
@@ -38,27 +66,38 @@ def record_loss(call: OpenCall, was_isolated: bool, now: float) -> None:
         call.shared_loss_count += 1
 
 
-def is_recovery(call: OpenCall, report: Finished) -> bool:
-    """Return whether `report` completes a call that a server has answered with 429 or 503."""
-    return report.outcome == "completed" and (report.was_rejected or call.rejection_count > 0)
-
-
-def record_failure(call: OpenCall, report: Finished, recovered_at: float, now: float) -> bool:
+def record_failure(call: OpenCall, report: Finished, pool: PoolOutcomes, now: float) -> bool:
     """Count an attempt that has ended without a result. Return whether `call` may have another.
 
-    `recovered_at` is the latest time at which a call has completed after a 429 or 503. A loss
-    must have been counted by `record_loss`.
+    A loss must have been counted by `record_loss`.
     """
     if report.outcome in LOSS_OUTCOMES:
         return call.loss_count < MAX_LOSS_COUNT
     if report.outcome == "errored" and report.error_status in OVERLOAD_STATUSES:
-        if not call.rejection_count or recovered_at > call.first_rejected_at:
+        if not call.rejection_count or pool.rejection_recovered_at > call.first_rejected_at:
             call.rejection_count, call.first_rejected_at = 0, now
         call.rejection_count += 1
         has_timed_out = now - call.first_rejected_at >= REJECTION_TIMEOUT_S
         return not (has_timed_out and call.rejection_count >= MIN_REJECTION_COUNT)
-    elif report.outcome == "errored":
-        call.error_count += 1
-    elif report.finish_reason not in (SERVER_QUEUE_CAUSE, WAIT_TIMEOUT_CAUSE):
+    if report.outcome == "errored":
+        return _record_error(call, report.error_status, pool, now)
+    if report.finish_reason not in (SERVER_QUEUE_CAUSE, WAIT_TIMEOUT_CAUSE):
         call.discarded_count += bool(report.service_us or report.unconfirmed_service_us)
-    return call.error_count < MAX_SERVER_ERRORS
+    return True
+
+
+def _record_error(call: OpenCall, status: int | None, pool: PoolOutcomes, now: float) -> bool:
+    """Set `call.retry_at`, and return whether the fleet can still be the cause of the errors."""
+    has_other_errors = pool.error_count > call.pool_error_count
+    is_outage = has_other_errors and pool.completed_at <= call.first_errored_at
+    if not call.error_count or is_outage or pool.error_recovered_at > call.first_errored_at:
+        call.repeated_error_count, call.first_errored_at = 0, now
+    call.error_count += 1
+    call.repeated_error_count += 1
+    call.pool_error_count = pool.error_count = pool.error_count + 1
+    if call.error_count > IMMEDIATE_RETRY_COUNT:
+        call.retry_at = now + min(1 << call.error_count - IMMEDIATE_RETRY_COUNT, MAX_RETRY_DELAY_S)
+    timeout_s = UNANSWERED_TIMEOUT_S if status in UNANSWERED_STATUSES else 0.0
+    has_timed_out = now - call.first_errored_at >= timeout_s
+    is_answer = has_timed_out and call.repeated_error_count >= MIN_ERROR_COUNT
+    return not is_answer and call.error_count < MAX_ERROR_COUNT
