@@ -12,7 +12,8 @@ from plas.engine.adapter.conversation import assemble_conversation
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.token_count import TokenCounter
 from plas.protocol.sampling import Sampling
-from tests.engine.server_harness import PROMPT_PARTS
+from plas.protocol.settings import Limits
+from tests.engine.server_harness import CONTEXT_TOKENS, PROMPT_PARTS, Harness
 
 REJECTION = "min_tokens must be less than or equal to max_tokens=20, got 1025."
 
@@ -59,3 +60,11 @@ def test_probe_is_repeated_after_a_transient_error(status):
         conversation = assemble_conversation(PROMPT_PARTS, b"")
         asyncio.run(counter.enforce_limit(dispatch, conversation, None))
     assert conversation.max_output_tokens == 20
+
+
+@pytest.mark.parametrize(("is_omitted", "expected"), [(True, None), (False, CONTEXT_TOKENS)])
+def test_max_tokens_at_the_fleets_limit_replaces_the_default(is_omitted, expected):
+    harness = Harness()
+    sampling = Sampling(Limits().context_tokens, has_default_max_tokens=is_omitted)
+    harness.dispatch_call(0, sampling=sampling)
+    assert harness.open_requests[0].get("max_tokens") == expected

@@ -101,7 +101,8 @@ def test_request_has_an_output_limit_that_its_charge_covers(
 ):
     """`Limits.context_tokens` stands for a client that has set no limit."""
     harness = Harness(kind, default_max_tokens=default_tokens)
-    harness.dispatch_call(0, sampling=Sampling(requested_tokens))
+    is_omitted = requested_tokens == Limits().context_tokens
+    harness.dispatch_call(0, sampling=Sampling(requested_tokens, has_default_max_tokens=is_omitted))
     assert harness.open_requests[0].get("max_tokens") == expected
     harness.engine.handle_command(Abort(0, 0), 0.0)
     max_service_us = compute_call_service_us(PROMPT_TOKENS, 0, expected or CONTEXT_TOKENS)

@@ -5,8 +5,11 @@ from contextlib import ExitStack, closing
 import pytest
 
 from plas.engine.adapter.client import ServerError
+from plas.engine.adapter.gauges import ServerLoad
+from plas.engine.adapter.load_tracker import LoadTracker
 from plas.engine.adapter.slots import QUEUED_DELAY_S
 from plas.engine.adapter.timeouts import is_stalled
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
 from tests.engine.server_harness import CONTEXT_TOKENS, Harness
 from tests.engine.virtual_server import HANG, VirtualServer
@@ -131,3 +134,18 @@ def test_stall_deadline_allows_for_the_miss_of_a_context_that_should_be_cached(i
     harness.dispatch_call(1, prompt=prompt + pack_segment(1, 10), is_streaming=is_streaming)
     assert not is_stalled(harness.engine.requests, 2.0, 9.0)
     assert is_stalled(harness.engine.requests, 2.0, 13.0)
+
+
+@pytest.mark.parametrize(("running_count", "deadline_s"), [(0, 600), (1, 1600)])
+def test_silent_stream_stays_while_the_reports_show_steps_within_its_limit(
+    running_count, deadline_s
+):
+    """A parser withholds a tool call of up to 10,000 tokens, at 10 tokens per second."""
+    harness = Harness()
+    harness.dispatch_call(0, sampling=Sampling(10_000))
+    harness.generate_tokens(0, 1)
+    tracker = LoadTracker(harness.engine.requests)
+    while harness.open_requests:
+        harness.advance_time(1.0)
+        tracker.record_load(ServerLoad(running_count, 0, int(10 * harness.now)), harness.now)
+    assert harness.now == pytest.approx(deadline_s, abs=3)

@@ -76,3 +76,14 @@ def test_call_that_is_cancelled_on_a_server_counts_the_estimated_cached_tokens(h
     harness.host.report(Progress(*work, 0, "", output_tokens=2, cached_tokens=98))
     assert harness.send(calls.CancelCall, "c0")[0].call.cached_tokens == 98
     assert sum_usage(harness.get_usage_records())["t"].cached_tokens == 98
+
+
+def test_cancelled_stream_is_billed_by_the_servers_count_of_its_prompt(build_harness):
+    harness = build_harness(spec_fields={"is_server": True})
+    harness.submit("c0", token_count=150, wait=calls.Wait.STREAM)
+    [dispatch] = harness.host.take_commands(Dispatch)
+    progress = Progress(0, dispatch.attempt_id, 10, 0, 5, 0, "", output_tokens=5, prompt_tokens=630)
+    harness.host.report(progress)
+    harness.send(calls.CancelCall, "c0")
+    [record] = harness.get_usage_records()
+    assert (record.usage.prompt_tokens, harness.get_call("c0").prompt_tokens) == (630, 630)

@@ -60,10 +60,13 @@ class Attempt:
         "last_extent",
         "max_tokens",
         "output",
+        "preemption_count",
         "queued_at",
         "reported_at",
         "scheduling",
         "service_us",
+        "unchecked_preemption_count",
+        "was_refused",
         "was_rejected",
     )
 
@@ -91,6 +94,11 @@ class Attempt:
         self.has_requested_limit = True
         """The client has chosen a `max_tokens`."""
         self.was_rejected = False
+        self.was_refused = False
+        """A server that is still alive has aborted its last request, or answered 429 or 503."""
+        self.preemption_count = self.unchecked_preemption_count = 0
+        """The current request has had at most their sum. The server's counter shows the first, and
+        its next value replaces the second."""
         self.cached_share = 0.0
         """The estimated cached part of the current request's prompt."""
         self.clock = TokenClock(now - dispatch.waited_s, dispatch.waited_s)
@@ -144,13 +152,14 @@ class Attempt:
 
     def needs_grant(self) -> bool:
         """Return whether the ceiling is below what the next request could cost."""
-        return self._bound_us > self.compute_unused_grant_us()
+        return self._bound_request_us() > self.compute_unused_grant_us()
 
     def compute_unused_grant_us(self) -> int:
         return self.ceiling_us - self.service_us - self._unconfirmed_us
 
     def start_request(self, now: float) -> None:
         self._queue_s += now - self.queued_at
+        self.was_refused = False
 
     def record_progress(self, now: float) -> None:
         if self._first_token_s is None:
@@ -184,6 +193,11 @@ class Attempt:
             bound_us = min(bound_us, self._bound_failure_us(extent, elapsed_us))
         self.service_us += service_us
         self._unconfirmed_us += max(0, bound_us - service_us)
+        if extent == "complete" and usage is not None:
+            self._unconfirmed_us += self._bound_recomputes_us(prompt_tokens + token_count)
+        elif extent not in ("none", "oversized"):
+            self._unconfirmed_us += self._bound_request_us() - self._bound_us
+        self.preemption_count = self.unchecked_preemption_count = 0
         self._decode_tokens += token_count
         self._bound_us, self.last_extent = 0, extent
         if usage is not None:
@@ -206,10 +220,21 @@ class Attempt:
         progress.waited_s = now - self.clock.progressed_at
         if output_tokens:
             progress.cached_tokens = int(self.cached_share * self.dispatch.prompt_tokens)
+        if (usage := output.completion.usage) is not None and usage.prompt_tokens:
+            progress.prompt_tokens = usage.prompt_tokens
+            reported_tokens = usage.get_cached_tokens()
+            estimated_tokens = int(self.cached_share * usage.prompt_tokens)
+            progress.cached_tokens = (
+                estimated_tokens if reported_tokens is None else reported_tokens
+            )
+        elif (timings := output.completion.timings) is not None and timings.prompt_n:
+            progress.prompt_tokens = timings.cache_n + timings.prompt_n
+            progress.cached_tokens = timings.cache_n
         if self.is_streaming:
             progress.deltas = output.take_deltas() or None
         if self.needs_grant():
-            progress.needs_grant, progress.prefill_us = True, self._unconfirmed_us + self._bound_us
+            progress.needs_grant = True
+            progress.prefill_us = self._unconfirmed_us + self._bound_request_us()
         return progress
 
     def build_finished(self, outcome: Outcome, reason: str, now: float) -> Finished:
@@ -249,6 +274,21 @@ class Attempt:
     def _bound_service_us(self, prompt_tokens: int) -> int:
         """Return the service if nothing is cached and the output reaches its limit."""
         return compute_call_service_us(prompt_tokens, 0, self.count_max_output_tokens())
+
+    def _bound_request_us(self) -> int:
+        """Return `_bound_us` plus the recomputes so far."""
+        if not (self.preemption_count or self.unchecked_preemption_count):
+            return self._bound_us
+        completion = self.output.completion
+        if completion.usage is not None:  # A stream shows its context.
+            context_tokens = completion.usage.prompt_tokens + completion.token_count
+        else:
+            context_tokens = self.count_max_prompt_tokens() + self.count_max_output_tokens()
+        return self._bound_us + self._bound_recomputes_us(context_tokens)
+
+    def _bound_recomputes_us(self, context_tokens: int) -> int:
+        recompute_us = compute_call_service_us(min(context_tokens, self._context_tokens), 0, 1)
+        return (self.preemption_count + self.unchecked_preemption_count) * recompute_us
 
     def _bound_failure_us(self, extent: WorkExtent, elapsed_us: int) -> int:
         """Return the most service of a request that the server has failed without any output."""

@@ -66,6 +66,9 @@ class Usage(msgspec.Struct, gc=False):
 class Timings(msgspec.Struct, gc=False):
     """The running totals of llama.cpp."""
 
+    cache_n: TokenCount = 0
+    prompt_n: TokenCount = 0
+    """The cached and the other tokens of the prompt."""
     predicted_n: TokenCount = 0
     prompt_per_token_ms: float | None = None
     predicted_per_token_ms: float | None = None

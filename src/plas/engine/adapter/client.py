@@ -28,7 +28,6 @@ MAX_RETRY_AFTER_S = 60.0
 """A longer `Retry-After` counts as this one, so that one response cannot idle a server for good."""
 UNANSWERED_ERRNOS = (errno.EHOSTUNREACH, errno.EHOSTDOWN, errno.ENETUNREACH)
 INVALID_REQUEST_STATUSES = (400, 413, 422)
-TRUNCATING_FINISH_REASONS = ("abort", "error")
 # The wording of vLLM, SGLang, llama.cpp and LiteLLM.
 CONTEXT_OVERFLOW_PATTERN = re.compile(
     r"(max|maximum|model's|available|exceeds the) context (length|size)"
@@ -96,6 +95,13 @@ class ResponseTooLargeError(ServerError):
         super().__init__(f"a response or event exceeds {MAX_BUFFER_BYTES} bytes")
 
 
+class RequestAbortedError(ServerError):
+    """The server has ended the request on purpose, as vLLM does when it pauses for new weights."""
+
+    def __init__(self) -> None:
+        super().__init__("finish_reason is 'abort'")
+
+
 class _Buffer:
     """Collects the body of a response."""
 
@@ -156,8 +162,10 @@ class _ResponseParser(_Buffer):
             chunk.convert_text_to_deltas()
         for choice in chunk.choices or ():
             if choice.finish_reason:
-                if choice.finish_reason in TRUNCATING_FINISH_REASONS:
-                    raise ServerError(f"finish_reason is {choice.finish_reason!r}")
+                if choice.finish_reason == "abort":
+                    raise RequestAbortedError
+                if choice.finish_reason == "error":
+                    raise ServerError("finish_reason is 'error'")
                 self.is_finished = True
             if not self._has_output and choice.delta is not None:
                 self._has_output = any(msgspec.structs.astuple(choice.delta))

@@ -22,6 +22,7 @@ from plas.engine.adapter.moves import (
 )
 from plas.engine.adapter.open_requests import OpenRequest, OpenRequests
 from plas.engine.adapter.pacing import Pacer
+from plas.engine.adapter.recomputes import RecomputeTracker
 from plas.engine.adapter.requests import Request, select_max_tokens
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.status import StatusReporter
@@ -108,6 +109,8 @@ class ServerEngine:
         self.limits = limits
         """A reload replaces them."""
         self.requests = OpenRequests(self.spec, info, time_scale)
+        # llama.cpp fails its requests if its cache is full.
+        self.recomputes = RecomputeTracker(self.requests, can_recompute=info.kind != "llama.cpp")
         self._pacer = Pacer(self.requests, self.spec.cache_tokens)
         self._server = server
         self._settings = settings
@@ -157,7 +160,9 @@ class ServerEngine:
         attempt.conversation, max_tokens = conversation, attempt.dispatch.sampling.max_tokens
         limit_tokens = attempt.dispatch.sampling.get_context_limit(self.limits.context_tokens)
         attempt.has_requested_limit = max_tokens < limit_tokens
-        is_sent = attempt.has_requested_limit or conversation.has_exact_max_tokens
+        is_sent = (
+            attempt.has_requested_limit or not attempt.dispatch.sampling.has_default_max_tokens
+        )
         requested_tokens = max_tokens if is_sent else None
         attempt.max_tokens = select_max_tokens(requested_tokens, conversation, self._info)
         self._enqueue_attempt(attempt, now)
@@ -232,6 +237,9 @@ class ServerEngine:
         """Free the slot of a request. `retry_request` or `end_attempt` must follow."""
         self._close_request(self.requests.by_attempt[attempt_id], extent, now)
 
+    def set_refused(self, attempt_id: int, is_refused: bool) -> None:
+        self._attempts[attempt_id].was_refused = is_refused
+
     def retry_request(self, attempt_id: int, now: float, *, is_overload: bool = False) -> None:
         attempt = self._attempts[attempt_id]
         attempt.was_rejected |= is_overload
@@ -271,9 +279,10 @@ class ServerEngine:
             if keeps_streams and attempt.has_started_stream():
                 continue
             outcome: Outcome = "aborted"
-            if attempt_id in self.requests.by_attempt or attempt.last_extent == "unknown":
+            last_extent = "none" if attempt.was_refused else attempt.last_extent
+            if attempt_id in self.requests.by_attempt or last_extent == "unknown":
                 outcome = "lost"
-            elif attempt.last_extent == "elapsed":
+            elif last_extent == "elapsed":
                 outcome = "interrupted"
             self._finish_attempt(attempt, outcome, reason, now)
 
@@ -396,6 +405,9 @@ class ServerEngine:
             self._finish_attempt(request.attempt, "aborted", "the request can have hung", now)
         for attempt in select_overdue_attempts(requests, self._settings.promotion_threshold_s, now):
             self._finish_attempt(attempt, "aborted", WAIT_TIMEOUT_CAUSE, now)
+        for attempt in (request.attempt for request in requests.by_attempt.values()):
+            if attempt.needs_grant():  # For its recomputes, in case this host is lost.
+                self.reports.append(attempt.build_progress(now))
         self._status_reporter.blocked_s = 0.0
         if is_blocked(requests):
             self._status_reporter.blocked_s = requests.bound_output_s(self._attempts.values())
@@ -427,6 +439,8 @@ class ServerEngine:
     def _settle_request(self, request: OpenRequest, extent: WorkExtent, now: float) -> None:
         elapsed_us = math.ceil((now - request.sent_at) * max(self.spec.speed, 1.0) * 1e6)
         request.attempt.output.close_run()
+        if extent not in ("none", "oversized"):
+            self.recomputes.record_end(request, now)
         request.attempt.settle_request(extent, elapsed_us)
         self._unstreamed.pop(request.attempt.dispatch.attempt_id, None)
 

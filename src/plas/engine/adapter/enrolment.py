@@ -15,6 +15,7 @@ import msgspec
 from plas.engine.adapter.chunks import Chunk
 from plas.engine.adapter.client import (
     MAX_BUFFER_BYTES,
+    RequestAbortedError,
     ResponseTooLargeError,
     ServerClient,
     ServerError,
@@ -29,13 +30,14 @@ from plas.engine.adapter.conversation import (
 from plas.engine.adapter.discovery import ProbeRejectedError, probe_cache_salt
 from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.fleet_model import FleetModel
-from plas.engine.adapter.gauges import fetch_load
+from plas.engine.adapter.gauges import ServerLoad, fetch_load
 from plas.engine.adapter.health import CircuitBreaker
 from plas.engine.adapter.kv_events import KvEvent
 from plas.engine.adapter.load_tracker import POLL_INTERVAL_S, LoadTracker
 from plas.engine.adapter.name_resolver import NameResolver
 from plas.engine.adapter.requests import Request, encode_request_pieces, find_repeated_prefill
 from plas.engine.adapter.server_info import ServerInfo
+from plas.engine.adapter.shared_probe import SharedProbe
 from plas.engine.adapter.slots import QUEUED_DELAY_S, REJECTED_DELAY_S
 from plas.engine.adapter.stream_poller import StreamPoller
 from plas.engine.adapter.subscriber import receive_kv_events
@@ -58,6 +60,10 @@ from plas.runtime.config import ClusterConfig
 
 BUSY_RETRY_INTERVAL_S = 0.5
 MAX_BUSY_RETRY_COUNT = 2
+MAX_ABORTED_REQUEST_COUNT = 32
+"""Beyond this many discarded requests of a call, a server's abort counts as an error."""
+PAUSE_WINDOW_S = 2.0
+"""Wall seconds after a server's abort in which its 503 shows a pause, and not that it is full."""
 SALT_TEST_RETRY_INTERVAL_S = 5.0
 BUDGET_OPTION = "thinking_token_budget"
 TOKEN_DATA_OVERFLOW_CAUSE = (
@@ -111,9 +117,11 @@ class Enrolment:
         )
         self._names = NameResolver(host, client, info, self._breaker)
         self._tasks: dict[int, asyncio.Task[None]] = {}
+        self._load_probe = SharedProbe(self._poll_load)
         self._poller = StreamPoller(self.engine)
         self._count_tasks: set[asyncio.Task[None]] = set()
         self._busy_counts: Counter[int] = Counter()
+        self._aborted_at = -math.inf
         self._task_group = asyncio.TaskGroup()
         self._is_stopped = asyncio.Event()
         self._expects_isolation = asyncio.Event()
@@ -203,13 +211,19 @@ class Enrolment:
         tracker, tiers = LoadTracker(engine.requests, clock.time_scale), engine.spec.tiers
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
-            if tracker.needs_load(clock.get_time()):
-                open_count = len(engine.requests.by_attempt)
-                load = await fetch_load(self._client, self._info.kind, open_count)
+            now = clock.get_time()
+            if tracker.needs_load(now) or engine.recomputes.can_exceed_cache(now):
+                load = await self._poll_load()
                 if step_s := tracker.record_load(load, clock.get_time()):
                     self._host.update_engine(engine, partial(engine.accept_step_time, step_s))
             _log_tier_change(engine.spec, tiers)
             tiers = engine.spec.tiers
+
+    async def _poll_load(self) -> ServerLoad | None:
+        polled_at, open_count = self._host.clock.get_time(), len(self.engine.requests.by_attempt)
+        load = await fetch_load(self._client, self._info.kind, open_count)
+        self.engine.recomputes.record_load(load, polled_at)
+        return load
 
     async def _test_cache_salt(self) -> None:
         await self._expects_isolation.wait()
@@ -302,7 +316,7 @@ class Enrolment:
                 ):
                     self._end_attempt(attempt_id, "failed", TOKEN_DATA_OVERFLOW_CAUSE, 400)
                 elif not self._reject_unlisted_variant(dispatch):
-                    await self._handle_error(attempt_id, error)
+                    await self._handle_error(dispatch, error)
         else:
             await self._complete_request(dispatch, request, answered_at)
 
@@ -310,9 +324,12 @@ class Enrolment:
         self, dispatch: Dispatch, request: Request, answered_at: float
     ) -> None:
         attempt_id = dispatch.attempt_id
-        completion = self.engine.requests.by_attempt[attempt_id].attempt.output.completion
+        open_request = self.engine.requests.by_attempt[attempt_id]
+        completion = open_request.attempt.output.completion
         budget_tokens = dispatch.sampling.thinking_budget_tokens or 0
         rejection = request.conversation.budget_rejection
+        if self.engine.recomputes.needs_counter(open_request, self._host.clock.get_time()):
+            await self._load_probe.fetch_result()
         if error := await self._breaker.find_wrong_model(completion, dispatch.variant, answered_at):
             self._end_attempt(attempt_id, "aborted", f"{SERVER_FAILURE_PREFIX}{error}")
         elif not dispatch.variant and self._model.is_variant(self._info, dispatch.model_name):
@@ -442,7 +459,26 @@ class Enrolment:
         request.max_tokens = remaining_tokens if is_lower else None
         return True
 
-    async def _handle_error(self, attempt_id: int, error: ServerError) -> None:
+    async def _is_alive(self, attempt_id: int) -> bool:
+        """Return whether a server that has refused a request still lists its models.
+
+        A proxy also answers 503 if the request has crashed its server. Another request's error can
+        end the enrolment during the probe, and must then not count against this call.
+        """
+        self.engine.set_refused(attempt_id, True)
+        is_alive = await self._breaker.refresh_model_list() is None
+        self.engine.set_refused(attempt_id, is_alive)
+        return is_alive
+
+    async def _handle_error(self, dispatch: Dispatch, error: ServerError) -> None:
+        attempt_id = dispatch.attempt_id
+        is_abort = isinstance(error, RequestAbortedError)
+        if is_abort:
+            self._aborted_at = self._host.clock.get_time()
+        is_abort &= dispatch.discarded_count < MAX_ABORTED_REQUEST_COUNT
+        if is_abort and await self._is_alive(attempt_id):
+            self._end_attempt(attempt_id, "aborted", f"{SERVER_FAILURE_PREFIX}{error}")
+            return
         if error.is_invalid_request():
             if error.is_context_overflow():
                 reason = f"{CONTEXT_OVERFLOW_PREFIX}{error}"  # Agents parse its start.
@@ -458,13 +494,16 @@ class Enrolment:
         requests, now = self.engine.requests, self._host.clock.get_time()
         is_rejection = error.status in OVERLOAD_STATUSES
         has_run = not is_rejection and error.get_work_extent() in ("elapsed", "unknown")
-        if is_full := error.is_overload() and requests.had_concurrency(now):
+        is_paused = now - self._aborted_at < PAUSE_WINDOW_S * requests.time_scale
+        if is_full := error.is_overload() and requests.had_concurrency(now) and not is_paused:
             delay_s = REJECTED_DELAY_S if is_rejection else QUEUED_DELAY_S
             requests.slots.decrease(len(requests.by_attempt), delay_s, now)
         can_retry = is_rejection and self._busy_counts[attempt_id] < MAX_BUSY_RETRY_COUNT
         self._breaker.back_off(error)
         # A request that a full server has rejected waits for a slot, and is no sign of a fault.
         if not (can_retry and (error.retry_after_s or (is_full and requests.by_attempt))):
+            if is_rejection and not error.retry_after_s:
+                has_run = not await self._is_alive(attempt_id)
             is_healthy = bool(error.retry_after_s) or await self._breaker.check_health()
             if not (can_retry and is_healthy):
                 outcome: Outcome = "errored" if is_healthy else "interrupted"

@@ -15,9 +15,10 @@ VLLM_METRIC_NAMES = (
     "vllm:generation_tokens_total",
 )
 VLLM_CACHE_USAGE = "vllm:kv_cache_usage_perc"
+VLLM_PREEMPTIONS = "vllm:num_preemptions_total"
 VLLM_WAITING_BY_REASON = "vllm:num_requests_waiting_by_reason"
 
-_VLLM_PREFIXES = "|".join((*VLLM_METRIC_NAMES, VLLM_CACHE_USAGE))
+_VLLM_PREFIXES = "|".join((*VLLM_METRIC_NAMES, VLLM_CACHE_USAGE, VLLM_PREEMPTIONS))
 _find_vllm_lines = re.compile(rf"\n(?:{_VLLM_PREFIXES})[^\r\n]*".encode()).findall
 
 
@@ -34,9 +35,17 @@ class ServerLoad(msgspec.Struct, frozen=True):
     """It rises with each step of a prefill, except on vLLM."""
     used_cache_ppm: int = 0
     """The parts per million of vLLM's cache that its requests hold, which a prefill raises."""
+    used_tokens: int = 0
+    """The tokens of SGLang's cache that its requests hold."""
+    preemption_count: int | None = None
+    """vLLM counts a preemption at the next output of its request."""
+
+    def count_used_tokens(self, cache_tokens: int) -> int:
+        return self.used_tokens or self.used_cache_ppm * cache_tokens // 1_000_000
 
     def get_work_counts(self) -> tuple[int, ...]:
-        return self.output_tokens, self.prefill_tokens, self.used_cache_ppm, *self.other_counts
+        cache_counts = self.used_cache_ppm, self.used_tokens
+        return self.output_tokens, self.prefill_tokens, *cache_counts, *self.other_counts
 
 
 class _SglangRank(msgspec.Struct):
@@ -95,6 +104,7 @@ def _parse_vllm_metrics(body: bytes) -> ServerLoad:
         output_tokens,
         deferred_count=int(totals.get(VLLM_WAITING_BY_REASON, 0)),
         used_cache_ppm=max(used_cache_ppm, 0),
+        preemption_count=int(totals[VLLM_PREEMPTIONS]) if VLLM_PREEMPTIONS in totals else None,
     )
 
 
@@ -105,7 +115,7 @@ def _parse_sglang_loads(body: bytes) -> ServerLoad | None:
         sum(rank.num_running_reqs for rank in ranks),
         sum(rank.num_waiting_reqs + rank.num_unreceived_reqs for rank in ranks),
         sum(int(rank.decode_moments[1]) for rank in ranks if rank.decode_moments),
-        (sum(rank.num_used_tokens for rank in ranks),),
+        used_tokens=sum(rank.num_used_tokens for rank in ranks),
         prefill_tokens=sum(rank.total_prefill_uncached_tokens for rank in ranks),
     )
 

@@ -14,6 +14,8 @@ from plas.engine.adapter.timeouts import QUEUE_TIMEOUT_S
 POLL_INTERVAL_S = 1.0
 CONFIRMATION_INTERVAL_S = 5.0
 """Model seconds between the polls that show that open requests are still running."""
+MAX_STEPS_PER_POLL = 500
+"""The first report, or that of another replica, shows a counter's whole value as new tokens."""
 VLLM_BLOCK_TOKENS = 16
 """A decoding request takes its cache space in blocks of this default size."""
 
@@ -68,6 +70,11 @@ class LoadTracker:
         new_tokens = load.output_tokens - previous.output_tokens
         has_worked = load.get_work_counts() != previous.get_work_counts()
         self._confirm_requests(load, has_worked and new_tokens >= 0, now)
+        if new_tokens > 0 and 0 < len(self._requests.by_attempt) <= load.running_count:
+            # The counter has also advanced for the requests that have ended since the last poll.
+            batch_size = max(load.running_count, previous.running_count)
+            step_count = min(new_tokens, MAX_STEPS_PER_POLL * batch_size) / batch_size
+            self._requests.confirm_running(step_count, now)
         self._record_activity(load, has_worked, new_tokens, now)
         self._adjust_slots(sample)
         return self._measure_step_s(sample) if new_tokens else None

@@ -63,6 +63,10 @@ class OpenRequest(msgspec.Struct, eq=False, gc=False):
     """A recent count or prediction."""
     confirmed_at: float = -math.inf
     """The latest time at which the server's metrics showed tokens and counted this request."""
+    running_at: float = -math.inf
+    """The latest time at which they showed all requests running, and this one within its limit."""
+    reported_step_count: float = 0.0
+    """The decode steps that they have shown at such times."""
 
     @property
     def received_at(self) -> float:
@@ -251,7 +255,8 @@ class OpenRequests:
         for request in self.by_attempt.values():
             attempt = request.attempt
             output_tokens = 0 if request.first_step is None else self.get_progress(request)[0]
-            token_count += attempt.count_max_prompt_tokens()
+            usage = attempt.output.completion.usage
+            token_count += usage.prompt_tokens if usage else attempt.count_max_prompt_tokens()
             token_count += min(
                 int(PREFILL_MARGIN * output_tokens), attempt.count_max_output_tokens()
             )
@@ -294,6 +299,13 @@ class OpenRequests:
         for attempt_id, request in self.by_attempt.items():
             if attempt_id not in missing_ids:
                 request.confirmed_at = now
+
+    def confirm_running(self, step_count: float, now: float) -> None:
+        """Another client's request can be counted for a hung one, so its output limit applies."""
+        for request in self.by_attempt.values():
+            request.reported_step_count += step_count
+            if request.reported_step_count <= request.attempt.count_max_output_tokens():
+                request.running_at = now
 
     def bound_output_s(self, attempts: Collection[Attempt]) -> float:
         """Return the duration of the longest output of `attempts`, if all slots have such a one."""

@@ -82,12 +82,16 @@ def take_queued_streams(requests: OpenRequests, now: float) -> list[OpenRequest]
 
 
 def list_silent_requests(requests: OpenRequests, now: float) -> list[OpenRequest]:
-    """Return the requests that have been silent for `TOKEN_TIMEOUT_S` longer than expected."""
+    """Return the requests that have been silent for `TOKEN_TIMEOUT_S` longer than expected.
+
+    A request stays while the load reports show that it runs.
+    """
     timeout_s = TOKEN_TIMEOUT_S * requests.time_scale
     return [
         request
         for request in requests.by_attempt.values()
         if (excess_s := now - request.received_at - timeout_s) > 0
+        and now - request.running_at > timeout_s
         and excess_s > _bound_silence_s(requests, request)
     ]
 

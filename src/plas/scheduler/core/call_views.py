@@ -18,12 +18,13 @@ def describe_open_call(call: OpenCall, now: float) -> Call:
         timing.engine = attempt.engine.spec.name if attempt.engine else attempt.record.host
     # Output follows the whole prefill, so the rest of the prompt came from the cache.
     has_prefill = record.output_tokens and record.prefill_tokens
-    skipped_tokens = max(0, call.prompt_tokens - record.prefill_tokens) if has_prefill else 0
+    prompt_tokens = call.server_prompt_tokens or call.prompt_tokens
+    skipped_tokens = max(0, prompt_tokens - record.prefill_tokens) if has_prefill else 0
     return Call(
         get_client_id(record),
         "waiting" if attempt is None else "running",
         sequence=0,
-        prompt_tokens=call.prompt_tokens,
+        prompt_tokens=prompt_tokens,
         cached_tokens=call.cached_tokens or skipped_tokens,
         output_tokens=record.output_tokens,
         prefill_tokens=record.prefill_tokens,

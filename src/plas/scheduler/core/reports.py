@@ -152,6 +152,7 @@ class ReportHandler:
         if call is None:
             return
         record, call.cached_tokens = call.record, progress.cached_tokens
+        call.server_prompt_tokens = progress.prompt_tokens or call.server_prompt_tokens
         offset = len(record.text)
         new_text = progress.text[offset - progress.text_offset :]
         if new_text or progress.output_tokens is not None:
@@ -177,6 +178,8 @@ class ReportHandler:
         pool = self._get_pool(attempt)
         pool.attempts.record_work(attempt, report)
         call, engine = attempt.call, attempt.engine
+        if call is not None and report.prompt_tokens:
+            call.server_prompt_tokens = report.prompt_tokens
         if call is not None and report.outcome == "completed":
             call.record.output_tokens = _count_output_tokens(attempt, report)
             call.engine_name = engine.spec.name if engine is not None else link.host

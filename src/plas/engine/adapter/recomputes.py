@@ -1,0 +1,84 @@
+"""Bounds how often a server has preempted each request, whose context it then prefills again (P3).
+
+No response reports that work. vLLM counts its preemptions but names no request, so each one counts
+for all open requests. Without that counter, the bound follows from the cache: a server preempts
+only if its cache is full, and has room to resume a request only after another one has ended.
+"""
+
+import math
+
+from plas.engine.adapter.gauges import ServerLoad
+from plas.engine.adapter.open_requests import OpenRequest, OpenRequests
+
+FULL_CACHE_SHARE = 0.9
+"""The remainder covers partly used blocks, and the outputs since the latest load report."""
+MAX_REPORT_AGE_S = 2.0
+MAX_PREEMPTION_COUNT = 1 << 16
+"""Bounds the effect of one invalid report."""
+
+
+class RecomputeTracker:
+    def __init__(self, requests: OpenRequests, *, can_recompute: bool) -> None:
+        self._requests = requests
+        self._can_recompute = can_recompute
+        self._load: ServerLoad | None = None
+        self._polled_at = -math.inf
+        """The start of the poll that has returned `_load`."""
+
+    def can_exceed_cache(self, now: float) -> bool:
+        """Return whether the open requests can fill the cache, if they share no context."""
+        requests = self._requests
+        if not self._can_recompute or len(requests.by_attempt) < 2:
+            return False
+        return requests.bound_context_tokens(now) >= FULL_CACHE_SHARE * requests.cache_tokens
+
+    def needs_counter(self, request: OpenRequest, now: float) -> bool:
+        """Return whether a load report would lower the charge of `request`, which is complete."""
+        if self._load is None or self._load.preemption_count is None:
+            return False
+        attempt = request.attempt
+        is_suspect = attempt.preemption_count or attempt.unchecked_preemption_count
+        return bool(is_suspect) or self._can_be_full(now)
+
+    def record_load(self, load: ServerLoad | None, polled_at: float) -> None:
+        if load is None or polled_at < self._polled_at:
+            return
+        earlier_count = None if self._load is None else self._load.preemption_count
+        self._load, self._polled_at = load, polled_at
+        if (total_count := load.preemption_count) is None:
+            return
+        if total_count and (earlier_count is None or total_count < earlier_count):
+            return  # The counter has no baseline, so the unchecked counts remain.
+        new_count = min(max(total_count - (earlier_count or 0), 0), MAX_PREEMPTION_COUNT)
+        for request in self._requests.by_attempt.values():
+            request.attempt.preemption_count += new_count
+            request.attempt.unchecked_preemption_count = 0
+
+    def record_end(self, ended: OpenRequest, now: float) -> None:
+        """Call this before `ended` is settled."""
+        if self._can_be_full(now):
+            for request in self._requests.by_attempt.values():
+                request.attempt.unchecked_preemption_count += 1
+        has_counter = self._load is not None and self._load.preemption_count is not None
+        is_complete = ended.attempt.output.completion.finish_reason is not None
+        if has_counter and is_complete and self._polled_at >= ended.received_at:
+            ended.attempt.unchecked_preemption_count = 0
+
+    def _can_be_full(self, now: float) -> bool:
+        return not self._has_reported_room(now) and self.can_exceed_cache(now)
+
+    def _has_reported_room(self, now: float) -> bool:
+        """A request that waits can be a preempted one, for which the cache has no room."""
+        requests, load = self._requests, self._load
+        if load is None or now - self._polled_at > MAX_REPORT_AGE_S * requests.time_scale:
+            return False
+        if not (token_count := load.count_used_tokens(requests.cache_tokens)):
+            return False
+        for request in reversed(requests.by_attempt.values()):
+            if request.sent_at < self._polled_at:
+                break
+            token_count += request.prompt_tokens
+        if load.waiting_count or requests.prefilling:
+            sizes = (r.prompt_tokens + r.output_tokens for r in requests.by_attempt.values())
+            token_count += max(sizes, default=0)
+        return token_count < FULL_CACHE_SHARE * requests.cache_tokens

@@ -1,0 +1,49 @@
+"""A server that pauses for new weights has not crashed, unlike one that no longer lists models."""
+
+from contextlib import closing
+
+import pytest
+
+from plas.engine.adapter.client import RequestAbortedError, ServerError
+from plas.engine.adapter.enrolment import MAX_ABORTED_REQUEST_COUNT
+from tests.engine.virtual_server import VirtualServer
+
+UNAVAILABLE = ServerError("HTTP 503", 503)
+
+
+@pytest.fixture
+def server():
+    with closing(VirtualServer("vllm")) as server:
+        yield server
+
+
+@pytest.mark.parametrize("error", [RequestAbortedError(), UNAVAILABLE], ids=str)
+@pytest.mark.parametrize(
+    ("list_behavior", "outcomes"), [(None, {"aborted"}), (UNAVAILABLE, {"lost", "interrupted"})]
+)
+def test_refusal_counts_as_a_crash_only_if_the_server_is_gone(
+    server, error, list_behavior, outcomes
+):
+    server.dispatch_call(0)
+    server.canary_behavior, server.list_behavior = UNAVAILABLE, list_behavior
+    server.answer_request(0, error)
+    server.run_for(10)
+    assert server.get_outcomes()[0] in outcomes
+
+
+@pytest.mark.parametrize(
+    ("discarded_count", "expected"),
+    [(MAX_ABORTED_REQUEST_COUNT - 1, "aborted"), (MAX_ABORTED_REQUEST_COUNT, "errored")],
+)
+def test_abort_is_an_error_only_after_many_repeats(server, discarded_count, expected):
+    server.dispatch_call(0, discarded_count=discarded_count)
+    server.answer_request(0, RequestAbortedError())
+    assert server.get_outcomes() == {0: expected}
+
+
+def test_rejections_during_a_pause_keep_the_slots(server):
+    for attempt_id in range(3):
+        server.dispatch_call(attempt_id)
+    server.answer_request(0, RequestAbortedError())
+    server.answer_request(1, UNAVAILABLE)
+    assert server.engine.requests.slots.count == server.info.max_num_seqs

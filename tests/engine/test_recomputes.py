@@ -1,0 +1,104 @@
+"""A server's recomputes, which no response reports, are charged with an upper bound (P3)."""
+
+from contextlib import closing
+
+import pytest
+
+from plas.engine.adapter.attempt import compute_call_service_us
+from plas.engine.adapter.chunks import Choice, Chunk, Delta, Timings, Usage
+from plas.engine.adapter.gauges import ServerLoad
+from plas.protocol.engines import Finished, Progress
+from plas.protocol.priority import Priority
+from plas.protocol.segments import pack_segment
+from tests.engine.server_harness import CONTEXT_TOKENS, Harness
+from tests.engine.virtual_server import VirtualServer
+
+LONG_TOKENS = CONTEXT_TOKENS // 2
+RECOMPUTE_US = compute_call_service_us(LONG_TOKENS + 1, 0, 1)
+
+
+def start_streams(kind, prompt_tokens=LONG_TOKENS, **fields):
+    harness = Harness(kind, max_num_seqs=4)
+    harness.reported_prompt_tokens = prompt_tokens
+    for attempt_id in range(2):
+        prompt = pack_segment(attempt_id, prompt_tokens)
+        harness.dispatch_call(attempt_id, prompt=prompt, priority=Priority(2), **fields)
+        harness.advance_time(1.0)
+        harness.generate_tokens(attempt_id, 1)
+    return harness
+
+
+def complete_streams(harness):
+    usage = Usage(harness.reported_prompt_tokens, 1, {"cached_tokens": 0})
+    return [harness.complete_request(index, usage).unconfirmed_service_us for index in range(2)]
+
+
+def record_load(harness, **fields):
+    harness.engine.recomputes.record_load(ServerLoad(2, 0, 0, **fields), harness.now)
+
+
+@pytest.mark.parametrize("preemption_count", [0, 3])
+def test_each_counted_preemption_is_charged_to_each_open_request(preemption_count):
+    harness = start_streams("vllm")
+    for count in (0, preemption_count):
+        record_load(harness, preemption_count=count)
+    assert complete_streams(harness) == [preemption_count * RECOMPUTE_US] * 2
+
+
+@pytest.mark.parametrize(
+    ("kind", "prompt_tokens", "used_tokens", "expected_us"),
+    [
+        ("sglang", LONG_TOKENS, CONTEXT_TOKENS, RECOMPUTE_US),
+        ("sglang", LONG_TOKENS, LONG_TOKENS, 0),
+        ("generic", LONG_TOKENS, 0, RECOMPUTE_US),
+        ("generic", 1000, 0, 0),
+        ("llama.cpp", LONG_TOKENS, 0, 0),
+    ],
+)
+def test_server_without_a_counter_can_have_recomputed_only_with_a_full_cache(
+    kind, prompt_tokens, used_tokens, expected_us
+):
+    harness = start_streams(kind, prompt_tokens)
+    record_load(harness, used_tokens=used_tokens)
+    assert complete_streams(harness) == [expected_us] * 2
+
+
+def test_grant_rises_with_the_preemptions_in_case_the_host_is_lost():
+    harness = start_streams("vllm", ceiling_us=10 * RECOMPUTE_US)
+    for count in (0, 20):
+        record_load(harness, preemption_count=count)
+    harness.advance_time(1.0)
+    requests = [report for report in harness.list_reports(Progress) if report.needs_grant]
+    assert {report.attempt_id for report in requests} == {0, 1}
+    assert min(report.prefill_us for report in requests) > 20 * RECOMPUTE_US
+
+
+def test_result_waits_for_the_counter_if_the_cache_can_be_full():
+    counts = {"num_requests_running": 2, "num_requests_waiting": 0, "generation_tokens_total": 0}
+    counts["num_preemptions_total"] = 0
+    with closing(VirtualServer("vllm")) as server:
+        server.report_load = lambda: "".join(f"vllm:{k} {v}\n" for k, v in counts.items())
+        for attempt_id in range(3):
+            server.dispatch_call(attempt_id, "x" * LONG_TOKENS)
+        server.run_for(1.5)
+        counts["num_preemptions_total"] = 50
+        server.answer_request(0)
+        [result] = (report for report in server.engine.reports if isinstance(report, Finished))
+    assert result.unconfirmed_service_us >= 50 * compute_call_service_us(11, 0, 1)
+
+
+def test_progress_has_the_servers_count_of_the_prompt():
+    harness = Harness()
+    harness.reported_prompt_tokens = 630
+    harness.dispatch_call(0)
+    harness.generate_tokens(0, 1)
+    assert harness.list_reports(Progress)[-1].prompt_tokens == 630
+
+
+def test_progress_has_the_prompt_count_in_the_timings_of_llama_cpp():
+    harness = Harness("llama.cpp")
+    harness.dispatch_call(0)
+    chunk = Chunk([Choice(Delta("a"))], timings=Timings(cache_n=600, prompt_n=30, predicted_n=1))
+    harness.engine.accept_chunk(0, chunk, 0.0)
+    progress = harness.list_reports(Progress)[-1]
+    assert (progress.prompt_tokens, progress.cached_tokens) == (630, 600)
