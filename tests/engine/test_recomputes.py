@@ -6,7 +6,7 @@ import pytest
 
 from plas.engine.adapter.attempt import compute_call_service_us
 from plas.engine.adapter.chunks import Choice, Chunk, Delta, Timings, Usage
-from plas.engine.adapter.gauges import ServerLoad
+from plas.engine.adapter.server_load import ServerLoad
 from plas.protocol.engines import Finished, Progress
 from plas.protocol.priority import Priority
 from plas.protocol.segments import pack_segment

@@ -8,9 +8,9 @@ from hypothesis import strategies as st
 
 from plas.engine.adapter.attempt import compute_call_service_us
 from plas.engine.adapter.chunks import Choice, Chunk, Delta, FunctionDelta, ToolCallDelta, Usage
-from plas.engine.adapter.gauges import ServerLoad
 from plas.engine.adapter.load_tracker import LoadTracker
 from plas.engine.adapter.moves import PREEMPTION_DELAY_S
+from plas.engine.adapter.server_load import ServerLoad
 from plas.engine.adapter.slots import QUEUED_DELAY_S
 from plas.engine.adapter.timeouts import QUEUE_TIMEOUT_S, TOKEN_TIMEOUT_S, has_silent_decode
 from plas.policy.batching import PROMOTION_QUANTUM_TOKENS as QUANTUM_TOKENS

@@ -6,8 +6,8 @@ import pytest
 
 from plas.engine.adapter.calibration import Calibration
 from plas.engine.adapter.chunks import Delta
-from plas.engine.adapter.gauges import ServerLoad
 from plas.engine.adapter.load_tracker import LoadTracker
+from plas.engine.adapter.server_load import ServerLoad
 from plas.engine.adapter.slots import QUEUED_DELAY_S, REJECTED_DELAY_S, SlotLimit
 from plas.protocol.engines import EngineSpec, Finished, ReturnCalls
 from plas.protocol.priority import Priority

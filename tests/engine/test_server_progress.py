@@ -8,9 +8,10 @@ from types import SimpleNamespace
 import pytest
 
 from plas.engine.adapter.chunks import Choice, Chunk, Delta, Usage
-from plas.engine.adapter.gauges import ServerLoad, fetch_load
+from plas.engine.adapter.gauges import fetch_load
 from plas.engine.adapter.load_tracker import LoadTracker
 from plas.engine.adapter.moves import PREEMPTION_DELAY_S
+from plas.engine.adapter.server_load import ServerLoad
 from plas.engine.adapter.slots import QUEUED_DELAY_S
 from plas.engine.adapter.timeouts import TIMEOUT_GROWTH_RATIO, TOKEN_TIMEOUT_S, is_stalled
 from plas.protocol.engines import EngineStatus, Finished

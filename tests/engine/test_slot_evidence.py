@@ -5,8 +5,8 @@ from contextlib import ExitStack, closing
 import pytest
 
 from plas.engine.adapter.client import ServerError
-from plas.engine.adapter.gauges import ServerLoad
 from plas.engine.adapter.load_tracker import LoadTracker
+from plas.engine.adapter.server_load import ServerLoad
 from plas.engine.adapter.slots import QUEUED_DELAY_S
 from plas.engine.adapter.timeouts import is_stalled
 from plas.protocol.sampling import Sampling

@@ -2,8 +2,8 @@
 
 import pytest
 
-from plas.engine.adapter.gauges import ServerLoad
 from plas.engine.adapter.load_tracker import LoadTracker
+from plas.engine.adapter.server_load import ServerLoad
 from plas.engine.adapter.slots import QUEUED_DELAY_S
 from plas.protocol.engines import Finished
 from plas.protocol.priority import BATCH, EXCESS, Priority

@@ -30,13 +30,14 @@ from plas.engine.adapter.conversation import (
 from plas.engine.adapter.discovery import ProbeRejectedError, probe_cache_salt
 from plas.engine.adapter.engine import ServerEngine
 from plas.engine.adapter.fleet_model import FleetModel
-from plas.engine.adapter.gauges import ServerLoad, fetch_load
+from plas.engine.adapter.gauges import fetch_load
 from plas.engine.adapter.health import CircuitBreaker
 from plas.engine.adapter.kv_events import KvEvent
 from plas.engine.adapter.load_tracker import POLL_INTERVAL_S, LoadTracker
 from plas.engine.adapter.name_resolver import NameResolver
 from plas.engine.adapter.requests import Request, encode_request_pieces, find_repeated_prefill
 from plas.engine.adapter.server_info import ServerInfo
+from plas.engine.adapter.server_load import ServerLoad
 from plas.engine.adapter.shared_probe import SharedProbe
 from plas.engine.adapter.slots import QUEUED_DELAY_S, REJECTED_DELAY_S
 from plas.engine.adapter.stream_poller import StreamPoller

@@ -8,6 +8,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from plas.engine.adapter.client import ServerClient, ServerError
 from plas.engine.adapter.server_info import ServerKind
+from plas.engine.adapter.server_load import ServerLoad
 
 VLLM_METRIC_NAMES = (
     "vllm:num_requests_running",
@@ -20,32 +21,6 @@ VLLM_WAITING_BY_REASON = "vllm:num_requests_waiting_by_reason"
 
 _VLLM_PREFIXES = "|".join((*VLLM_METRIC_NAMES, VLLM_CACHE_USAGE, VLLM_PREEMPTIONS))
 _find_vllm_lines = re.compile(rf"\n(?:{_VLLM_PREFIXES})[^\r\n]*".encode()).findall
-
-
-class ServerLoad(msgspec.Struct, frozen=True):
-    running_count: int
-    waiting_count: int
-    output_tokens: int
-    """It rises by one per decoding request and step. llama.cpp counts only its current requests."""
-    other_counts: tuple[int, ...] = ()
-    """Further counts that change only while the server works."""
-    deferred_count: int = 0
-    """The part of `waiting_count` that lacks no slot, but a grammar, an adapter or a context."""
-    prefill_tokens: int = 0
-    """It rises with each step of a prefill, except on vLLM."""
-    used_cache_ppm: int = 0
-    """The parts per million of vLLM's cache that its requests hold, which a prefill raises."""
-    used_tokens: int = 0
-    """The tokens of SGLang's cache that its requests hold."""
-    preemption_count: int | None = None
-    """vLLM counts a preemption at the next output of its request."""
-
-    def count_used_tokens(self, cache_tokens: int) -> int:
-        return self.used_tokens or self.used_cache_ppm * cache_tokens // 1_000_000
-
-    def get_work_counts(self) -> tuple[int, ...]:
-        cache_counts = self.used_cache_ppm, self.used_tokens
-        return self.output_tokens, self.prefill_tokens, *cache_counts, *self.other_counts
 
 
 class _SglangRank(msgspec.Struct):

@@ -6,8 +6,8 @@ from itertools import pairwise
 
 import msgspec
 
-from plas.engine.adapter.gauges import ServerLoad
 from plas.engine.adapter.open_requests import OpenRequests
+from plas.engine.adapter.server_load import ServerLoad
 from plas.engine.adapter.slots import QUEUED_DELAY_S
 from plas.engine.adapter.timeouts import QUEUE_TIMEOUT_S
 

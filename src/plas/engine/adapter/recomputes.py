@@ -7,8 +7,8 @@ only if its cache is full, and has room to resume a request only after another o
 
 import math
 
-from plas.engine.adapter.gauges import ServerLoad
 from plas.engine.adapter.open_requests import OpenRequest, OpenRequests
+from plas.engine.adapter.server_load import ServerLoad
 
 FULL_CACHE_SHARE = 0.9
 """The remainder covers partly used blocks, and the outputs since the latest load report."""
