@@ -29,6 +29,8 @@ OPERATION_TIMEOUT_S = 60.0
 """Covers the loss of a single connection. A shorter one would only queue retries on a row lock."""
 MAX_IDLE_S = 5.0
 """A firewall can forget an idle connection, whose next operation would wait for its timeout."""
+RESOLUTION_INTERVAL_S = 1.0
+"""Without a primary, a standby's monitor reconnects this often, because its name can have moved."""
 
 CONNECTION_ERRORS = (
     OSError,
@@ -47,6 +49,17 @@ _PERMANENT_ERRORS = (
     asyncpg.PLPGSQLError,
     *_DAMAGE_ERRORS,
 )
+_STORAGE_SOURCE_FILES = (
+    "buffile.c",
+    "fd.c",
+    "fileset.c",
+    "md.c",
+    "relmapper.c",
+    "slru.c",
+    "xlog.c",
+)
+"""They report a read-only file system with the SQLSTATE of a missing privilege. Unlike its message,
+the source file of an error does not depend on the server's language."""
 _CONFIGURATION_ERRORS = (
     asyncpg.InvalidAuthorizationSpecificationError,
     asyncpg.InvalidCatalogNameError,
@@ -99,6 +112,13 @@ def split_hosts(url: str) -> list[str]:
     ]
 
 
+def _is_file_access_error(error: BaseException) -> bool:
+    return (
+        isinstance(error, asyncpg.SyntaxOrAccessError)
+        and error.server_source_filename in _STORAGE_SOURCE_FILES
+    )
+
+
 class PrimaryPool:
     """Polls every host, and uses the primary with the highest timeline.
 
@@ -139,6 +159,7 @@ class PrimaryPool:
         self._idle_connections: deque[tuple[asyncpg.Connection, float]] = deque()
         """Each with the time of its last use, oldest first."""
         self._warnings: dict[object, str] = {}
+        self._logged_warning_sources: set[str] = set()
         self._configured_at: dict[asyncpg.Connection, datetime] = {}
         self._standby_positions = StandbyPositions()
         self._monitors: list[asyncio.Task[None]] = []
@@ -171,7 +192,7 @@ class PrimaryPool:
                 logger.error("the PostgreSQL primary has damaged data: %s", error.args[0])
                 await self.report_damage(error, host_index)
                 raise StoreUnavailableError(f"PostgreSQL failed: {error.args[0]}") from error
-            if isinstance(error, _PERMANENT_ERRORS):
+            if isinstance(error, _PERMANENT_ERRORS) and not _is_file_access_error(error):
                 raise StorePermanentError(f"PostgreSQL failed: {error.args[0]}") from error
             if isinstance(error, failures):
                 raise StoreUnavailableError(f"PostgreSQL failed: {error!r}") from error
@@ -293,11 +314,12 @@ class PrimaryPool:
                 self._errors[index] = error
                 self._record_timeline(index, None)
                 self._standby_positions.record_flush(index, None)
-            await asyncio.sleep(POLL_INTERVAL_S)
+                await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _poll_host(self, index: int) -> None:
         connection = await self._connect(index)
         self._errors.pop(index, None)
+        resolution_deadline = time.monotonic() + RESOLUTION_INTERVAL_S
         try:
             while not self._is_closing:
                 [(timeline, flush_lsn)] = await connection.fetch(
@@ -305,6 +327,8 @@ class PrimaryPool:
                 )
                 self._record_timeline(index, timeline)
                 self._standby_positions.record_flush(index, flush_lsn)
+                if self._primary_index is None and time.monotonic() >= resolution_deadline:
+                    return
                 await self._standby_positions.wait_for_next_poll(index, POLL_INTERVAL_S)
         finally:
             connection.terminate()
@@ -336,5 +360,11 @@ class PrimaryPool:
         self._configured_at.pop(connection, None)
 
     def _record_warning(self, connection: object, message: asyncpg.PostgresLogMessage) -> None:
-        if connection in self._connections:
-            self._warnings[connection] = str(message)
+        """Only a warning about the replication wait, or of unknown origin, fails its operation."""
+        source_file = message.server_source_filename
+        if source_file in ("syncrep.c", None):
+            if connection in self._connections:
+                self._warnings[connection] = str(message)
+        elif source_file not in self._logged_warning_sources:
+            self._logged_warning_sources.add(source_file)
+            logger.warning("PostgreSQL warned: %s", message)
