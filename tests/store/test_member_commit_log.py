@@ -194,3 +194,20 @@ async def test_zeroed_sector_is_found_after_a_restartpoint_at_a_shutdown(servers
     zero_sector(standby)
     context = MemberContext(servers.config, 0, standby.name, standby.data_directory)
     assert await CommitLogScan(context, Database(context)).find_suspects(is_first=False)
+
+
+async def test_statuses_that_a_vacuum_has_released_are_not_suspected(servers, store):
+    """The zeros stand for a file that is removed before the checkpoint that records it."""
+    primary, standby, _ = await wait_for_redundancy(servers)
+    advance_to_sector(servers, primary, 17)
+    await write_checkpoint(servers, primary, standby)
+    context = MemberContext(servers.config, 0, primary.name, primary.data_directory)
+    database = Database(context)
+    with connect_to(servers, primary) as connection:
+        connection.execute("ALTER DATABASE template0 ALLOW_CONNECTIONS true")
+        names = [name for (name,) in connection.execute("SELECT datname FROM pg_database")]
+    for name in names:
+        async with await database.connect(context.member, name) as connection:
+            await connection.execute("VACUUM FREEZE")
+    zero_sector(primary)
+    assert not await CommitLogScan(context, database).find_suspects(is_first=False)

@@ -37,6 +37,13 @@ FROM pg_control_checkpoint(), LATERAL (
     SELECT (split_part(next_xid, ':', 1)::bigint << 32) + split_part(next_xid, ':', 2)::bigint
 ) AS checkpoint (next_id)
 """
+# A vacuum removes the files before this ID at once, but `oldest_xid` follows only at a checkpoint.
+_FROZEN_ID_QUERY = """
+SELECT min(next_id - 2147483648
+    + ((datfrozenxid::text::bigint - next_id + 2147483648) & 4294967295))
+FROM pg_database, LATERAL (
+    SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint) AS snapshot (next_id)
+"""
 # WAL replay has added later statuses to their sector, which therefore need not consist of zeros.
 _UNFLUSHED_ABORTS_QUERY = """
 SELECT id FROM generate_series(%s, pg_snapshot_xmax(pg_current_snapshot())::text::bigint - 1) AS id
@@ -63,6 +70,12 @@ async def _read_flushed_range(connection: psycopg.AsyncConnection[Any]) -> tuple
         previous_id = unflushed_id
 
 
+async def _read_frozen_id(connection: psycopg.AsyncConnection[Any]) -> int:
+    """Return the first transaction whose status any row can still need."""
+    [(frozen_id,)] = await (await connection.execute(_FROZEN_ID_QUERY)).fetchall()
+    return int(frozen_id)
+
+
 class CommitLogScan:
     """A transaction's status is lost if it has ended here without a commit that a peer has."""
 
@@ -80,6 +93,7 @@ class CommitLogScan:
     async def find_suspects(self, is_first: bool) -> bool:
         async with await self._database.connect(self._context.member, "postgres") as connection:
             oldest_id, unflushed_id = await _read_flushed_range(connection)
+            oldest_id = max(oldest_id, await _read_frozen_id(connection))
             if is_first:
                 cursor = await connection.execute(_UNFLUSHED_ABORTS_QUERY, [unflushed_id])
                 self._suspect_ids.update(row.id for row in await cursor.fetchall())
@@ -87,7 +101,9 @@ class CommitLogScan:
             ids = await asyncio.to_thread(
                 list, iterate_ids_without_status(directory, oldest_id, unflushed_id)
             )
-        self._suspect_ids = self._suspect_ids.union(ids) - self._aborted_ids
+            frozen_id = await _read_frozen_id(connection)  # A vacuum can have ended meanwhile.
+        suspect_ids = self._suspect_ids.union(ids) - self._aborted_ids
+        self._suspect_ids = {suspect_id for suspect_id in suspect_ids if suspect_id >= frozen_id}
         return bool(self._suspect_ids)
 
     async def compare_suspects(
