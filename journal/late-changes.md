@@ -16,7 +16,7 @@ a request only after 4 s of silence on all connections, which missed pauses, sho
 | Reject it if another change has missed its program since its arrival | Chosen |
 
 A deletion, finish or cancellation is idempotent unless its resubmission found no target, so the owner remembers only
-those misses, for 4,096 programs. The last step of a tenant's deletion counts as a miss of the whole tenant.
+those misses, for 4,096 programs per tenant. The last step of a tenant's deletion counts as a miss of the whole tenant.
 A call's miss affects only that call. When it counted for its program, a finish got 503 beside a cancellation of an unknown call.
 I first blamed a delayed announcement for that, and the test failed again.
 

@@ -10,7 +10,8 @@ and a closed port apart.
 **Fix.** With API keys, `PromptEncoder.build_submit`, which every route passes, accepts only inline data and HTTP URLs on
 `auth.allowed_media_hosts`. It goes by a part's fields, because vLLM ignores the `type` of a part with a `uuid`. One strict
 pattern reads the host, since URL parsers disagree on `\` and `@`. Local paths are rejected too: SGLang opens them.
+A gateway parses only new messages, so the engine host checks the whole prompt again: its history can precede the setting.
 
-**Cost.** A fleet whose clients send URLs must list their hosts. A server can still follow an allowed host's redirect.
+**Cost.** A fleet whose clients send URLs must list their hosts, or even admitted calls fail. A server can still follow an allowed host's redirect.
 
-**Test.** tests/gateway/test_media_urls.py.
+**Test.** tests/gateway/test_media_urls.py, tests/engine/test_reload.py.

@@ -42,6 +42,24 @@ def test_reloaded_api_keys_separate_the_caches_of_tenants(fleet, tmp_path, kind,
         wait_until(lambda: "shows no effect of cache_salt" in fleet.read_engine_log())
 
 
+def test_follow_up_fetches_nothing_from_a_removed_media_host(fleet, tmp_path):
+    def post_response(body):
+        url, headers = f"{fleet.cluster.url}/v1/responses", {"x-api-key": "key"}
+        body |= {"max_output_tokens": 2}
+        return httpx.post(url, json=body, headers=headers, timeout=TIMEOUT_S)
+
+    path, settings = tmp_path / "settings.toml", '[auth]\napi_keys = { key = "a" }\n'
+    settings += 'operator_keys = ["operator"]\n'
+    start_and_reload(fleet, path, settings + 'allowed_media_hosts = ["media.invalid"]')
+    image = {"type": "input_image", "image_url": "http://media.invalid/a.png"}
+    first = post_response({"input": [{"role": "user", "content": [image]}]}).raise_for_status()
+    path.write_text(settings)
+    assert run_plas("reload", "--data-dir", fleet.cluster.data_dir).returncode == 0
+    response = post_response({"input": "a", "previous_response_id": first.json()["id"]})
+    assert response.status_code == 400 and "allowed_media_hosts" in response.text
+    assert sum("media.invalid" in str(body) for body in fleet.servers[0].requests) == 1
+
+
 def test_reloaded_context_limit_applies_to_servers(fleet, tmp_path):
     start_and_reload(fleet, tmp_path / "settings.toml", "[limits]\ncontext_tokens = 4096\n")
     error = post_prompt(fleet, "word" * 20_000).json()["error"]

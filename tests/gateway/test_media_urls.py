@@ -39,7 +39,7 @@ ROUTES = [
 ]
 
 
-def check_part(part, allowed_hosts=("Media.invalid", "::1")):
+def check_part(part, allowed_hosts=("media.invalid", "::1")):
     MediaUrlValidator(allowed_hosts).check_call([ChatMessage("user", [part])], None)
 
 
@@ -60,7 +60,7 @@ def test_remote_url_gets_400_on_every_route(start_scripted, method, path, build_
     ("auth", "url"),
     [
         (AuthSettings(KEYS), DATA_URL),
-        (AuthSettings(KEYS, allowed_media_hosts=["private.invalid"]), URL),
+        (AuthSettings(KEYS, allowed_media_hosts=["Private.invalid"]), URL),
         (AuthSettings(KEYS, allowed_media_hosts=["*"]), URL),
         (AuthSettings(), URL),
     ],
@@ -142,6 +142,7 @@ def test_options_are_checked(extensions):
         "file:///data/scan",
         "/data/scan",
         "scan.png",
+        "media.invalid",
     ],
 )
 def test_other_hosts_and_local_paths_are_rejected(url):

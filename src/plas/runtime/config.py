@@ -73,6 +73,8 @@ class AuthSettings(Settings, frozen=True):
                     "an entry of `auth.allowed_media_hosts` must be `*`, or a host name or IP "
                     f"address without a scheme, port or wildcard, not {host[:100]!r}"
                 )
+        hosts = [host.lower() for host in self.allowed_media_hosts]
+        msgspec.structs.force_setattr(self, "allowed_media_hosts", hosts)
         tenants_by_digest: dict[bytes, str] = {}
         for key, tenant in self.api_keys.items():
             if tenants_by_digest.setdefault(compute_key_digest(key), tenant) != tenant:

@@ -18,6 +18,7 @@ from plas.protocol.chat import (
     decompress_content,
     extend_content,
 )
+from plas.protocol.media_urls import iterate_media_sources
 from plas.protocol.text_prompts import join_prompt
 from plas.protocol.translation import DISABLE_THINKING_OPTION
 
@@ -58,6 +59,7 @@ _outline_decoder = msgspec.json.Decoder(list[_MessageOutline])
 _array_decoder = msgspec.json.Decoder(list[msgspec.Raw])
 _messages_decoder = msgspec.json.Decoder(list[ChatMessage])
 _content_decoder = msgspec.json.Decoder(list[_ContentPart])
+_parts_decoder = msgspec.json.Decoder(list[dict[str, Any]])
 _options_decoder = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
 
@@ -161,6 +163,8 @@ class AssembledPrompt(msgspec.Struct, gc=False):
     json_bytes: int = 0
     """Of the JSON in the messages that a template renders again."""
     has_media: bool = False
+    media_sources: frozenset[str] = frozenset()
+    """See `iterate_media_sources`."""
     has_media_uuid: bool = False
     needs_adaptation: bool = False
     adapted_prefix: AdaptedPrefix = msgspec.field(default_factory=AdaptedPrefix)
@@ -206,7 +210,7 @@ def build_conversation(prompt: AssembledPrompt, options: bytes) -> Conversation:
     )
     conversation.disables_thinking = bool(conversation.options.pop(DISABLE_THINKING_OPTION, None))
     # A token covers at least one byte of text. The size of a media part bounds nothing.
-    if not (prompt.has_media or prompt.has_media_uuid):
+    if not prompt.has_media:
         json_bytes = prompt.json_bytes + len(options) + len(prompt.tools or b"")
         template_tokens = TEMPLATE_TOKENS + MESSAGE_TEMPLATE_TOKENS * (prompt.message_count + 1)
         text_bytes = prompt.message_bytes + RENDERED_JSON_RATIO * json_bytes
@@ -221,7 +225,7 @@ def _copy_messages(prompt: AssembledPrompt, item_count: int) -> None:
 
 def _append_content(prompt: AssembledPrompt, content: bytes) -> None:
     outlines = _outline_decoder.decode(content)
-    tools_count = 0
+    tools_count, media_sources = 0, set[str]()
     for outline in outlines:
         prompt.json_bytes += len(outline.tool_calls) + len(outline.tool_changes)
         prompt.needs_adaptation |= outline.source_api is not None
@@ -232,8 +236,14 @@ def _append_content(prompt: AssembledPrompt, content: bytes) -> None:
             )
         elif memoryview(outline.content)[0] == ord("["):
             content_parts = _content_decoder.decode(outline.content)
-            prompt.has_media |= any(item.type != "text" for item in content_parts)
+            if any(item.type != "text" or item.uuid is not None for item in content_parts):
+                prompt.has_media = True
+                sources = iterate_media_sources(_parts_decoder.decode(outline.content))
+                media_sources.update(sources)
             prompt.has_media_uuid |= any(item.uuid is not None for item in content_parts)
+    if not media_sources <= prompt.media_sources:
+        prompt.media_sources |= media_sources
+        prompt.new_bytes += ITEM_OVERHEAD_BYTES * len(prompt.media_sources)
     start = _skip_leading_tools(content, outlines[0]) if tools_count == 1 else 1
     items = [msgspec.Raw(content[start:-1])] if len(outlines) > tools_count else []
     if tools_count and start == 1:

@@ -54,6 +54,7 @@ from plas.protocol.engines import (
     EngineSpec,
     Outcome,
 )
+from plas.protocol.media_urls import find_media_error
 from plas.protocol.segments import find_context_overflow
 from plas.protocol.statistics import SERVER_FAILURE_PREFIX
 from plas.protocol.tiers import TierEstimate
@@ -270,6 +271,11 @@ class Enrolment:
         try:
             prompt = extend_prompt(base, parts)
             self._host.prompts.add_prompt(dispatch, prompt, prompt.new_bytes)
+            auth = self._config.auth  # A gateway checks only the messages that are new.
+            if auth.api_keys and (
+                cause := find_media_error(prompt.media_sources, auth.allowed_media_hosts)
+            ):
+                raise InvalidPromptError(cause)
             conversation = build_conversation(prompt, dispatch.sampling.options)
             if dispatch.sampling.is_text_completion:
                 conversation.join_text_prompt()
