@@ -378,3 +378,45 @@ def test_outage_simulation_catches_a_missing_search(monkeypatch):
     with pytest.raises(AssertionError, match=r"P3: .* has left program"):
         for seed in range(20):
             OutageScenario(seed).run()
+
+
+def test_follow_up_with_an_id_stays_in_the_diverted_program_of_its_session(fleet):
+    start_outage(fleet)
+    conversation = create_conversation("session")
+    conversation.kind = "responses"
+    conversation.run_call(fleet)
+    for index in range(3):
+        if index == 2:
+            end_outage(fleet)
+        request = conversation.build_request({"x-call-id": f"call-{index}"})
+        conversation.add_reply(response := send_request(fleet, request))
+        assert send_request(fleet, request).body == response.body
+    assert len(set(conversation.program_ids)) == 1
+
+
+def split_cells(fleet):
+    """Cut the gateway of cell 0 off from cell 1, whose own gateway still reaches both cells."""
+    [gateway] = fleet.list_specs(0, ["gateway"])
+    names = [spec.name for spec in fleet.list_specs(1, ROLES)]
+    fleet.simulation.sockets.blocked |= {
+        *product([gateway.name], names),
+        *product(names, [gateway.name]),
+    }
+    fleet.simulation.run_for(80)
+
+
+@pytest.mark.parametrize("first_cell", [0, 1])
+def test_resend_runs_once_if_only_one_of_its_gateways_reaches_the_cell(fleet, first_cell):
+    split_cells(fleet)
+    headers = {"x-plas-request-id": "1", "x-plas-request-time": str(time.time())}
+    request = create_conversation("reply").build_request(headers, tokens=2000)
+    fleet.gateway_cell = first_cell
+    first = start_request(fleet, request)
+    fleet.simulation.run_for(2)
+    first.get_loop().kill()
+    fleet.gateway_cell = 1 - first_cell
+    resend = start_request(fleet, request)
+    fleet.simulation.run_for(5)
+    fleet.simulation.sockets.blocked.clear()
+    fleet.simulation.run_until(resend.done, 60, "no reply")
+    assert set(list_ledger_calls(fleet)) == {"warm-up", resend.result().headers["x-call-id"]}

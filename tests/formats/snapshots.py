@@ -9,7 +9,7 @@ from pathlib import Path
 DIRECTORY = Path(__file__).parent
 COMMAND = "python -m tests.formats"
 GATES = {
-    "gateway.ResponseId.09": "protocol/slots.py",
+    "gateway.ResponseId.09": "gateway/compatible/sender.py",
     "protocol.Error.01|'root_outdated'": "scheduler/core/call_index.py",
 }
 """By the key of each addition since the previous protocol version, the file below `src/plas` that

@@ -141,3 +141,40 @@ def test_repeat_that_omits_the_named_program_gets_the_same_ids(http, server, mar
         http, RESPONSES, body, headers | {"X-Program-Id": parent.headers["X-Program-Id"]}
     )
     assert send_request(http, RESPONSES, body, headers).json() == first.json()
+
+
+@pytest.mark.parametrize("path", [CHAT, RESPONSES])
+def test_server_gets_a_zero_count_of_alternatives(http, server, marker, path):
+    body = {"messages": [{"role": "user", "content": marker}], "logprobs": True}
+    if path == RESPONSES:
+        body = {"input": marker, "include": ["message.output_text.logprobs"]}
+    send_request(http, path, body | {"top_logprobs": 0})
+    assert server.requests[-1]["top_logprobs"] == 0
+
+
+def test_follow_up_without_the_tool_has_the_id_of_the_server(http, server, marker):
+    server.scripts = [build_tool_deltas("search_repository", "{}")]
+    parent = send_request(http, RESPONSES, {"input": marker}).json()
+    result = {"type": "function_call_output", "call_id": parent["output"][0]["call_id"]}
+    body = {"input": [result | {"output": "found"}], "previous_response_id": parent["id"]}
+    first = send_request(http, RESPONSES, body, {"X-Call-Id": "c"})
+    *_, output, result = server.requests[-1]["messages"]
+    server_id = "functions.search_repository:0"
+    assert (output["tool_calls"][0]["id"], result["tool_call_id"]) == (server_id, server_id)
+    assert send_request(http, RESPONSES, body, {"X-Call-Id": "c"}).json() == first.json()
+
+
+def test_late_result_without_the_tool_has_the_id_of_the_server(http, server, marker):
+    server.scripts = [build_tool_deltas("search_repository", "{}")]
+    messages = [{"role": "user", "content": marker}]
+    for _ in range(2):
+        response = send_request(http, CHAT, {"messages": messages})
+        messages += [response.json()["choices"][0]["message"], {"role": "user", "content": "Wait."}]
+    tool_call_id = messages[1]["tool_calls"][0]["id"]
+    messages[-1] = {"role": "tool", "tool_call_id": tool_call_id, "content": "found"}
+    send_request(http, CHAT, {"messages": messages})
+    assert (
+        tool_call_id
+        != "functions.search_repository:0"
+        == server.requests[-1]["messages"][-1]["tool_call_id"]
+    )

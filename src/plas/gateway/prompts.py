@@ -26,7 +26,7 @@ from plas.gateway.sampling import (
     decode_tools_message,
     encode_canonical_options,
 )
-from plas.gateway.tool_call_ids import remove_program_tags
+from plas.gateway.tool_call_ids import has_unknown_tool, remove_program_tags
 from plas.gateway.translated_prompts import prepare_messages
 from plas.protocol.calls import Submit
 from plas.protocol.chat import TOOLS_ROLE, ChatMessage, build_message_segment
@@ -112,6 +112,8 @@ class CallInput(msgspec.Struct, gc=False):
     """A message can define a tool that `tools_message` lacks."""
     last_output: ChatMessage | None = None
     """`build_submit` sets this to the last assistant message."""
+    has_unrestored_id: bool = False
+    """`build_submit` sets this if only an earlier message can name the tool of a tool result."""
     compressed_span: tuple[bytes, bytes] | None = None
     """A text and its zstd frame, which `build_submit` reuses if the text is the call's content."""
 
@@ -355,6 +357,7 @@ def _encode_content(
         if message.tool_calls or message.tool_call_id:
             encoded = encoded_messages[index]
             encoded_messages[index] = remove_program_tags(message, encoded, list_tools)
+            call.has_unrestored_id |= has_unknown_tool(message.tool_call_id or "", list_tools)
     if call.tools_message and not (call.has_parent_tools or has_base):
         messages.insert(0, _decode_tools(call.tools_message))
         encoded_messages.insert(0, call.tools_message)

@@ -18,6 +18,7 @@ from plas.gateway.compatible import (
     text_completions,
 )
 from plas.gateway.compatible.errors import send_api_error
+from plas.gateway.compatible.tool_cache import expire_translations
 from plas.gateway.context import HEALTH_PATH, Gateway
 from plas.gateway.errors import build_unavailable_error
 from plas.gateway.http.exchange import Exchange, HttpError
@@ -118,6 +119,7 @@ async def serve(
     services = (
         gateway.owners.cells.run(),
         _drain(gateway, drain_requested),
+        expire_translations(),
         *monitors,
     )
     tasks = list(map(asyncio.create_task, services))

@@ -67,6 +67,10 @@ def is_named_id(tool_call_id: str) -> bool:
     return bool(match and match[2] and _decode_format(match[2]) == NAMED_FORMAT)
 
 
+def has_unknown_tool(tool_call_id: str, list_tools: ToolLister) -> bool:
+    return is_named_id(tool_call_id) and restore_server_id(tool_call_id, list_tools) == tool_call_id
+
+
 def _decode_format(tag: str) -> int:
     return urlsafe_b64decode(tag + "AA")[_PROGRAM_BYTES] >> 4
 

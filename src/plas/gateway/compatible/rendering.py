@@ -92,7 +92,7 @@ class Renderer(ABC):
     def adopt_translation(self, earlier: "Renderer") -> None:  # noqa: B027
         """Render a call of an earlier release, whose translation has created `earlier`."""
 
-    def encode_stored_id(self) -> bytes:
+    def encode_stored_id(self, is_diverted: bool = False) -> bytes:
         """Return the `Submit.response_id`."""
         return b""
 

@@ -27,6 +27,7 @@ class ParentCall(msgspec.Struct, gc=False):
     call_id: str
     is_inferred: bool
     model_index: int
+    is_diverted: bool
 
 
 class Parent(ParentCall):

@@ -64,7 +64,8 @@ class ResponseId(msgspec.Struct, gc=False, array_like=True):
         return RESPONSE_ID_PREFIX + data.decode().rstrip("=")
 
     def locate_call(self) -> ParentCall:
-        return ParentCall(self.program_id, self.call_id, self.is_inferred, self.model_index)
+        ids = self.program_id, self.call_id
+        return ParentCall(*ids, self.is_inferred, self.model_index, self.is_diverted)
 
     def encode_item_id(self, kind: str, index: int) -> str:
         """Return the ID of the output item at `index` among those of its `kind`, such as `msg`."""
@@ -121,6 +122,7 @@ def continue_response(
         previous.call_id,
         previous.is_inferred,
         previous.model_index,
+        previous.is_diverted,
         new_instructions,
         copy_prompt,
     )

@@ -187,7 +187,8 @@ class ResponseRenderer(Renderer):
         assert isinstance(earlier, ResponseRenderer)
         self.response_id, self._translated_tools = earlier.response_id, earlier._translated_tools
 
-    def encode_stored_id(self) -> bytes:
+    def encode_stored_id(self, is_diverted: bool = False) -> bytes:
+        self.response_id.is_diverted = is_diverted
         echo = _encode(self._echo) if self.response_id.is_stored else b""
         if len(echo) > MAX_ECHO_BYTES:
             message = f"`tool_choice` and the names of the tools exceed {MAX_ECHO_BYTES} bytes"

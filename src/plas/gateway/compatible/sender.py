@@ -20,6 +20,7 @@ from plas.gateway.compatible.requests import (
 )
 from plas.gateway.compatible.volatility import RetainedBody, can_keep_body
 from plas.gateway.context import Gateway
+from plas.gateway.fallback_roots import derive_fallback_roots
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import (
     CALL_ID_HEADERS,
@@ -101,7 +102,17 @@ class CompletionSender(CallSender):
             return None
         if is_generated_call_id(self.call_id):  # This also holds for a resubmission with that ID.
             return None
+        # Before fleet version 6, which marks it, a diverted parent was copied too.
+        if parent.is_diverted and self.is_diverted_program(parent.program_id):
+            return None
         return None if session.root == get_root(parent.program_id) else session.root
+
+    def is_diverted_program(self, program_id: str) -> bool:
+        """Return whether `program_id` has a fallback root of the request's session."""
+        root, slot_map = get_root(program_id), self.gateway.owners.slot_map
+        if self.session is None or root == self.session.root:
+            return False
+        return root in derive_fallback_roots(slot_map, self.tenant, self.session.root)
 
     def translate(
         self,
@@ -187,6 +198,8 @@ class CompletionSender(CallSender):
             if not can_keep_body(buffer_share, request.program_id):
                 request.is_volatile = False
                 request.content = gateway.prompts.compress_content(request.content)
+        if request.is_diverted and self.session and self.root_version >= CANONICAL_KEY_VERSION:
+            request.response_id = renderer.encode_stored_id(is_diverted=True)
         sampling = request.sampling
         sampling.request_id, sampling.traceparent = exchange.request_id, exchange.traceparent
         exchange.model = request.model_name

@@ -22,7 +22,6 @@ from plas.gateway.compatible.requests import Api, CompletionRequest, Parent
 from plas.gateway.compatible.sender import CompletionSender
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
-from plas.gateway.fallback_roots import derive_fallback_roots
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import (
     PROXY_REQUEST_ID_HEADER,
@@ -220,6 +219,7 @@ class Submission(CompletionSender):
         if session is not None:
             submit.alias = session.root.encode()
         if request.parent is not None:
+            submit.is_diverted = self.is_diverted_program(submit.program_id)
             return
         program_id = self._select_tagged_program(output)
         if program_id and program_id != (session and session.root):
@@ -251,10 +251,8 @@ class Submission(CompletionSender):
         root = self.session.root
         if (program_id := decode_program_tag(tag, root)) != root:
             return program_id
-        roots = derive_fallback_roots(self.gateway.owners.slot_map, self.tenant, root)
-        return (
-            program_id if get_root(program_id := decode_program_tag(tag, None)) in roots else root
-        )
+        program_id = decode_program_tag(tag, None)
+        return program_id if self.is_diverted_program(program_id) else root
 
     def _select_session_program(self) -> str:
         """The ID of a diverted call has its root."""
@@ -278,7 +276,10 @@ class Submission(CompletionSender):
         Return only at an error whose code is in `misses`, with the program ID that has got it.
         """
         parent, can_try_source = request.parent, True
-        if parent is not None and self._needs_copy(parent, submit):
+        lacks_tool = request.call.has_unrestored_id
+        if lacks_tool and submit.base_key and not misses:
+            submit = yield from self._add_whole_prompt(submit)
+        if parent is not None and (lacks_tool or self._needs_copy(parent, submit)):
             # A result can outlive the text of its parent, which only an admission therefore reads.
             if not self.has_generated_id:
                 yield from deliver_if_admitted(self, [submit.program_id])

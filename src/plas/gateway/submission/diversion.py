@@ -27,6 +27,8 @@ RECONNECT_TIMEOUT_S = 3.0
 """How long a request that its own shard does not know waits for a lost fallback shard."""
 REPEAT_WINDOW_S = 60.0
 """For this long after a shard's return, an unmarked request can repeat a diverted call."""
+MAX_FIRST_SEND_AGE_S = 2.0
+"""A request that a proxy has had for longer can be a resend. HAProxy states whole seconds."""
 
 
 def _has_arrived_in_outage(home: Location, arrived_at: float | None) -> bool:
@@ -69,10 +71,12 @@ class Diversion:
         arrived_at = self._find_arrival_time()
         if not home.is_available():
             yield from self._probe_before_home(available)
-        elif submit.is_retry or (arrived_at or 0) < home.owner.returned_at + REPEAT_WINDOW_S:
+        elif self._can_repeat_diverted_call(home, arrived_at):
             yield from self._probe_fallbacks(available, alias=b"")
         target = next((item for item in available if item.cell != home.cell), None)
-        if target and self._is_new and _has_arrived_in_outage(home, arrived_at):
+        # The gateway of an earlier attempt can have reached the shard that is out for this one.
+        is_recent = (arrived_at or 0) > sender.exchange.started_at - MAX_FIRST_SEND_AGE_S
+        if target and self._is_new and is_recent and _has_arrived_in_outage(home, arrived_at):
             return self._divert(target)
         if submit.alias or submit.is_retry:
             missed_id = yield from self._probe(self._restore(), False)
@@ -81,6 +85,12 @@ class Diversion:
                 available = yield from self._wait_for_fallbacks(home, fallbacks)
             yield from self._probe_fallbacks(available, submit.alias)
         return self._restore()
+
+    def _can_repeat_diverted_call(self, home: Location, arrived_at: float | None) -> bool:
+        """A proxy's first gateway can have diverted the call, although this one reaches `home`."""
+        if self._submit.is_retry or (self._is_new and not self._submit.is_first_send):
+            return True
+        return (arrived_at or 0) < home.owner.returned_at + REPEAT_WINDOW_S
 
     def _wait_while(self, condition: Callable[[], bool]) -> Steps[None]:
         if condition():
