@@ -134,6 +134,9 @@ class EngineIndex(Generic[EngineT]):
         return Requirement(*requirement[:2], tokens, call.avoided_engines)
 
     def find_group(self, call: OpenCall) -> EngineGroup[EngineT]:
+        has_needs = call.record.variant or call.avoided_engines or call.overflowed_engines
+        if not has_needs and len(self.all.context_lengths) <= 1:  # Most calls, several times each.
+            return self.all
         return self.get_group(self.get_requirement(call))
 
     def get_group(self, requirement: Requirement) -> EngineGroup[EngineT]:
