@@ -20,6 +20,7 @@ from tests.fault_simulation.fleet.servers import ServerFleetScenario
 from tests.fault_simulation.fleet.session_recovery import SessionRecoveryScenario
 from tests.fault_simulation.fleet.shared_store import SharedStoreScenario
 from tests.fault_simulation.fleet.sharing import SharingScenario, SharingServerScenario
+from tests.fault_simulation.fleet.subagents import SubagentScenario
 from tests.fault_simulation.resizing_cluster import ResizingCluster
 
 
@@ -51,6 +52,7 @@ def main():
     for option, scenario_type, description in (
         ("--resize", ResizingCluster, "resize twice during each run"),
         ("--fleet", FleetScenario, "run whole processes, with retention, resizes and backups"),
+        ("--subagents", SubagentScenario, "like --fleet, with sessions that have long subagents"),
         ("--recovery", RecoveryScenario, "replace stores of a fleet, and crash its recoveries"),
         ("--session-recovery", SessionRecoveryScenario, "like --recovery, with sessions"),
         ("--server-fleet", ServerFleetScenario, "like --fleet, with servers behind the adapter"),

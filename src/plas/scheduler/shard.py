@@ -226,6 +226,7 @@ class Shard:
             statistics=self.statistics,
             aliases=self._aliases,
             prompt_cache=self.prompt_cache,
+            guard=guard,
         )
         self.admission_queue = admission.queue
         requests = RequestHandler(

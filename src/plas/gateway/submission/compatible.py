@@ -305,6 +305,8 @@ class Submission(CompletionSender):
             elif code == "other_program":
                 can_try_source &= get_root(error.program_id) != get_root(submit.program_id)
                 self._move_to_program(submit, error.program_id)
+                if parent is not None and submit.parent is not None:
+                    submit = yield from self._copy_parent_prompt(parent, submit)
             elif code == "idle_program":
                 submit.ignores_idle_program = True
                 self._move_to_program(submit, error.program_id)
@@ -343,10 +345,7 @@ class Submission(CompletionSender):
 
     def _can_follow(self, program_id: str, can_try_source: bool, other_id: str) -> bool:
         """Under the same root, `other_id` is that of an alias, and a resize cannot move it yet."""
-        if get_root(other_id) != get_root(program_id):
-            return True
-        is_new = program_id == build_successor_id(program_id, self.compute_call_digest())
-        return can_try_source and is_new
+        return can_try_source or get_root(other_id) != get_root(program_id)
 
     def _move_to_program(self, submit: Submit, program_id: str) -> None:
         if get_root(program_id) == get_root(submit.program_id):

@@ -12,6 +12,7 @@ from plas.scheduler.core.aliases import Aliases, AliasTarget
 from plas.scheduler.core.diversions import Diversions
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs
+from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.core.statistics import Statistics
 from plas.scheduler.core.submission import RequestError
 from plas.scheduler.core.waiters import Waiters
@@ -47,7 +48,9 @@ class Admission:
         aliases: Aliases,
         diversions: Diversions,
         prompt_cache: PromptCache,
+        guard: SlotGuard | None,
     ) -> None:
+        self._guard = guard
         self._limits = limits
         self._pools = pools
         self._pool_admission = PoolAdmission(pools)
@@ -112,6 +115,8 @@ class Admission:
             raise RequestError("program_not_found", f"program {program.program_id!r} is unknown")
         if error := submission.find_program_error(program, request, self._limits):
             raise error
+        if self._guard and not self._guard.may_admit(program.key, request):
+            raise RequestError("program_finished", "a resize has moved this call ID to its target")
         pool = model_selection.select_pool(self._pools, program, request)
         if not program.record.call_count:
             self._aliases.inherit_engines(program)

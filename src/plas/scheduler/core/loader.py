@@ -201,6 +201,7 @@ class ProgramLoader:
                     call_keys,
                     is_live=is_live,
                     is_present=is_present,
+                    expects_calls=partial(self._programs.expects_calls, key, stored),
                     submit=submit,
                     is_deletion=type(request) in _DELETION_TYPES,
                 )

@@ -141,6 +141,15 @@ class Programs:
         """Return the program if it needs no read from the store."""
         return self.by_key.get(key) or self.dormant.get(key)
 
+    def expects_calls(self, key: str, stored: StoredProgram | None) -> bool:
+        """Return whether the program, whose row is `stored`, exists and can admit a call."""
+        if (program := self.find(key)) is not None:
+            return program.expects_calls()
+        if stored is None or stored.status != ProgramStatus.DORMANT or is_program_lost(stored):
+            return False
+        record = decode_snapshot(stored.state).record
+        return not (record.is_finished or (record.has_ended and record.is_inferred))
+
     def load(self, stored: StoredProgram, now: float) -> Program:
         """Return the program of the current row `stored`."""
         self.dormant.add(program := restore_dormant_program(stored, now))

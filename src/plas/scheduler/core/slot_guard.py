@@ -1,8 +1,11 @@
 """Decides whether a shard may serve a program that a resize can have moved."""
 
+from collections.abc import Callable
+
 from plas.protocol.calls import Error, Submit
 from plas.protocol.moves import Move, MoveNeeded, Redirect
 from plas.protocol.slots import ShardAddress, SlotMapCache
+from plas.scheduler.core.call_index import list_call_keys
 from plas.scheduler.log.transferred_keys import TransferredKeys
 
 MAX_ABSENT_KEY_COUNT = 50_000
@@ -55,6 +58,16 @@ class SlotGuard:
         )
         return self.owns_slot(key) and not is_shared
 
+    def may_admit(self, key: str, request: Submit) -> bool:
+        """Return false if the call ID of `request` belongs to the shard to which `key` is moving.
+
+        An inferred call's ID belongs to the source until that reports it as absent, and then to the
+        target. The target can therefore keep that answer for the rest of the resize.
+        """
+        if not request.is_inferred or self.slot_maps.current.resize is None or self.owns_slot(key):
+            return True
+        return not self.transferred_keys.may_contain(list_call_keys(key, request))
+
     def accepts_move(self, move: Move) -> bool:
         """A recovery can have cancelled a move from before the store's minimum version."""
         slot_map = self.slot_maps.current
@@ -78,21 +91,16 @@ class SlotGuard:
         *,
         is_live: bool,
         is_present: bool,
+        expects_calls: Callable[[], bool],
         submit: Submit | None = None,
         is_deletion: bool = False,
     ) -> Redirect | MoveNeeded | Error | None:
         """Return the reply to a request for `key`, unless this shard's state is authoritative.
 
-        `call_keys` are missing from its call index. `is_present` tells whether it has the program.
+        `call_keys` are missing from its call index. `is_present` tells whether it has the program,
+        and `expects_calls` whether that can admit a call. If not, the call follows its alias.
         """
         if not self.owns_slot(key):
-            if (
-                is_live
-                and call_keys
-                and _is_branch_with_id(submit)
-                and self.transferred_keys.may_contain(call_keys[0])
-            ):
-                return Error(request_id, "program_finished", "the target can admit this call ID")
             return None if is_live else self.build_redirect(request_id)
         slot_map, absent_keys = self.slot_maps.current, self._absent_keys
         forwarded_version = submit.forwarded_version if submit else None
@@ -113,14 +121,9 @@ class SlotGuard:
             source,
             self.address,
             call_keys,
-            submit.alias if submit and not is_present else b"",
+            submit.alias if submit and submit.alias and not expects_calls() else b"",
             submit.retry_key if submit else b"",
             submit is not None and submit.is_retry,
             is_deletion,
         )
         return MoveNeeded(request_id, move)
-
-
-def _is_branch_with_id(submit: Submit | None) -> bool:
-    """Return whether only a reply alias, which another copy can miss, has selected the program."""
-    return bool(submit and submit.alias and not (submit.is_session_alias or submit.retry_key))

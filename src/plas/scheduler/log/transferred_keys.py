@@ -7,7 +7,9 @@ the commit that reports them, so that its next owner can admit all other calls.
 from plas.protocol.slots import SlotMapCache
 from plas.scheduler.state.records import TransferredKeysRecord
 
-MAX_KEY_COUNT = 200_000
+MAX_KEY_COUNT = 600_000
+IDENTIFYING_KEY_COUNT = 3
+"""Those of `list_call_keys` that can index a new call. Later ones can match other calls too."""
 
 
 class TransferredKeys:
@@ -24,20 +26,21 @@ class TransferredKeys:
         self._untracked_version, self._resize_id = record.untracked_version, record.resize_id
         self._keys, self._has_changed = set(record.call_keys), False
 
-    def add(self, resize_id: int, call_key: bytes) -> None:
+    def add(self, resize_id: int, call_keys: tuple[bytes, ...]) -> None:
         if resize_id > self._resize_id:
             self._resize_id, self._keys, self._new_keys = resize_id, set(), []
         if len(self._keys) >= MAX_KEY_COUNT:
             self._untracked_version = self._slot_maps.current.version
-        elif call_key not in self._keys:
-            self._keys.add(call_key)
-            self._new_keys.append(call_key)
+        else:
+            new_keys = [key for key in call_keys[:IDENTIFYING_KEY_COUNT] if key not in self._keys]
+            self._keys.update(new_keys)
+            self._new_keys += new_keys
         self._has_changed = True
 
-    def may_contain(self, call_key: bytes) -> bool:
+    def may_contain(self, call_keys: tuple[bytes, ...]) -> bool:
         resize = self._slot_maps.current.resize
         is_tracked = resize is not None and resize.resize_id > self._untracked_version
-        return not is_tracked or call_key in self._keys
+        return not is_tracked or not self._keys.isdisjoint(call_keys[:IDENTIFYING_KEY_COUNT])
 
     def take_changes(self, is_compaction: bool) -> TransferredKeysRecord | None:
         """Return `CommitRecord.transferred_keys` for the next commit."""

@@ -144,10 +144,12 @@ class Exporter:
             elif key := self._exported_programs.find_program(move.key, move.retry_key):
                 # Only the target knows whether that call is still unclaimed.
                 self._commits.add_reply(peer, MoveOutcome(request.request_id, "retried", key=key))
+            elif key := self._find_aliased_program(move, next(iter(result.programs), None)):
+                self._commits.add_reply(peer, MoveOutcome(request.request_id, "aliased", key=key))
             else:
                 self._hand_over_program(peer, request, now)
 
-        if move.call_keys:
+        if move.call_keys or move.alias:
             self._read(peer, request, ReadProgram(move.key, list(move.call_keys)), follow_index)
         else:
             self._hand_over_program(peer, request, now)
@@ -161,8 +163,13 @@ class Exporter:
         )
         return program.key if program and is_other else ""
 
-    def _find_aliased_program(self, move: Move) -> str:
-        """Return the key that `move.alias` names, if it has the root and so the slot of the key."""
+    def _find_aliased_program(self, move: Move, stored: StoredProgram | None) -> str:
+        """Return the key that `move.alias` names, if it has the root and so the slot of the key.
+
+        `stored` is the row of `move.key`, whose program takes the call itself if it can.
+        """
+        if not move.alias or self._programs.expects_calls(move.key, stored):
+            return ""
         target = self._aliases.find(split_program_key(move.key)[0], move.alias)
         if target and get_root(target.program_key) == get_root(move.key):
             return target.program_key
@@ -171,10 +178,6 @@ class Exporter:
     def _hand_over_program(self, peer: int, request: ExportProgram, now: float) -> None:
         """Make the program dormant, and send a page of what that commit has stored."""
         key = request.move.key
-        if aliased_key := self._find_aliased_program(request.move):
-            outcome = MoveOutcome(request.request_id, "aliased", key=aliased_key)
-            self._commits.add_reply(peer, outcome)
-            return
         if (program := self._programs.by_key.get(key)) is not None:
             is_continuable = (
                 program.is_live and program.record.is_inferred and not program.record.is_finished
@@ -194,7 +197,7 @@ class Exporter:
             if lookup_keys:
                 self._exported_programs.set_lookup_keys(key, lookup_keys)
         if call_keys := request.move.call_keys:
-            self._guard.transferred_keys.add(request.move.resize_id, call_keys[0])
+            self._guard.transferred_keys.add(request.move.resize_id, call_keys)
         self._read_row(peer, request, partial(self._read_page, peer, request))
 
     def purge_program(self, peer: int, request: PurgeProgram) -> None:
