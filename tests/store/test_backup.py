@@ -6,6 +6,7 @@ import resource
 import secrets
 import sqlite3
 from contextlib import closing
+from functools import partial
 
 import httpx
 import msgspec
@@ -19,7 +20,7 @@ from plas.client import CallRequest, Client, Simulation
 from plas.deploy.data_directory import CellBackup, lock_cluster, read_json
 from plas.deploy.local import LocalCluster
 from plas.protocol.calls import DeleteProgram
-from plas.protocol.moves import ExportProgram, Move, PurgeProgram
+from plas.protocol.moves import ExportProgram, Move, PurgeProgram, Redirect
 from plas.protocol.routing import build_program_key
 from plas.protocol.slots import CellEntry, Resize, build_initial_map, plan_assignment
 from plas.runtime.config import ConfigError
@@ -171,6 +172,28 @@ def test_redaction_keeps_the_prompt_of_a_program_that_is_evicted_in_its_commit(m
     batch, statuses = batches[0], {"t\x1fdeleted": ProgramStatus.DELETED}
     redactor = LogRedactor({"cell": 0, "schema_version": 6}, lambda _, key: statuses.get(key), list)
     assert (batch.prompts, len(batch.archived_prompts)) == (b"KEPTERASED", 2)
+    assert redactor.redact_record(0, batch.number, batch.record, 10)[1] == [(4, 6)]
+
+
+def test_redaction_keeps_the_prompt_of_a_call_that_is_exported_in_its_commit(monkeypatch):
+    harness = Harness()
+    for harness.program_id in ("deleted", "exported"):
+        harness.submit("c0")
+        harness.complete_all()
+    batches, shard = harness.record_batches(), harness.shard
+    with monkeypatch.context() as patch:
+        patch.setattr(harness, "commit", lambda: None)
+        harness.submit("c1", content=b"KEPT")
+        program = shard.programs.live["t\x1fexported"]
+        assert shard.lifecycle.hand_over_program(program, partial(Redirect, map_version=1), 0.0)
+        harness.program_id = "deleted"
+        harness.submit("c1", content=b"ERASED")
+        harness.send(DeleteProgram)
+    harness.commit()
+    harness.database.close()
+    batch, statuses = batches[0], {"t\x1fdeleted": ProgramStatus.DELETED}
+    redactor = LogRedactor({"cell": 0, "schema_version": 6}, lambda _, key: statuses.get(key), list)
+    assert batch.prompts == b"KEPTERASED"
     assert redactor.redact_record(0, batch.number, batch.record, 10)[1] == [(4, 6)]
 
 

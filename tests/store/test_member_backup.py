@@ -72,6 +72,22 @@ async def test_backup_fails_if_its_primary_is_paused(tmp_path: Path, monkeypatch
     assert "pg_dump" not in [child.name() for child in psutil.Process().children()]
 
 
+async def test_backup_does_not_deadlock_with_a_migration(tmp_path: Path, monkeypatch):
+    monkeypatch.setattr("plas.deploy.member.backup.DUMP_LOCK_TIMEOUT_MS", 500)
+    with StoreServers(tmp_path, is_replicated=True) as servers:
+        primary, *_ = await open_store(servers)
+        with connect_to(servers, primary, CLIENT_ROLE) as migration:
+            migration.execute("BEGIN; LOCK plas_cell_0.layout")
+            backup = asyncio.create_task(back_up(servers, primary, tmp_path / "backup"))
+            query = "SELECT FROM pg_locks WHERE NOT granted AND relation = %s::regclass"
+            await wait_until(
+                lambda: backup.done() or migration.execute(query, ["plas_cell_0.layout"]).rowcount
+            )
+            await asyncio.to_thread(migration.execute, "LOCK plas_cell_0.log")
+            with pytest.raises(ConfigError, match=r"(?s)cannot back up cell 0.*timeout"):
+                await backup
+
+
 async def test_uncompressed_record_stays_readable_for_schema_6(tmp_path: Path):
     record = msgspec.msgpack.encode(CommitRecord([], [], policy_state=b"record of schema 6 " * 20))
     with StoreServers(tmp_path, is_replicated=True) as servers:

@@ -224,9 +224,10 @@ class _Recovery:
             slot_map,
         )
         accepts_any_loss = self._options.accepted_loss is Loss.ANY
-        recovery_versions = {
-            cell: slot_map.version if accepts_any_loss or states[cell].is_restored() else 0
-            for cell in plan.held_cells
+        recovery_versions = dict.fromkeys(plan.held_cells, 0) | {
+            cell: slot_map.version
+            for cell in plan.outdated_cells
+            if accepts_any_loss or states[cell].is_restored()
         }
         await self._stores.release_stores(hold_version, slot_map, recovery_versions)
 

@@ -46,6 +46,8 @@ class RecoveryPlan:
     slot_map: SlotMap
     held_cells: set[int] = field(default_factory=set)
     """The cells that must not serve between the reading of their maps and the new one."""
+    outdated_cells: set[int] = field(default_factory=set)
+    """Those of `held_cells` whose stores can have lost commits. The others keep their attempts."""
     findings: list[tuple[Loss, str]] = field(default_factory=list)
 
     def get_loss(self) -> Loss:
@@ -73,6 +75,7 @@ def plan_recovery(config: ClusterConfig, evidence: Evidence, now_ms: int) -> Rec
     base = find_latest_map(slot_maps) if slot_maps else evidence.known_map
     fit = fit_slot_map(slot_maps, base, heirs)
     plan = RecoveryPlan(fit.slot_map, held_cells | fit.discarded_counts.keys())
+    plan.outdated_cells = {*problems, *evidence.idle_cells, *fit.discarded_counts}
     plan.findings += [(Loss.ANY, f"cell {cell} is given up") for cell in evidence.lost_cells]
     plan.findings += [(loss, f"cell {cell}: {text}") for cell, (loss, text) in problems.items()]
     for cell in sorted(set(evidence.idle_cells) - problems.keys()):

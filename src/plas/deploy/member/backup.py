@@ -41,6 +41,9 @@ SELECT archived_prompts.* FROM archived_prompts NATURAL LEFT JOIN programs
 WHERE ({_IS_TOMBSTONE}) IS NOT TRUE
 """
 FIRST_PROMPT_KEY_VERSION = 13
+DUMP_LOCK_TIMEOUT_MS = 10_000
+"""A migration can block `pg_dump` while it waits for the session that waits for `pg_dump`.
+PostgreSQL cannot detect that deadlock."""
 # The key of a prompt that `_ARCHIVE_QUERY` omits would report it as lost.
 _PROMPT_KEY_DELETION = f"""
 DELETE FROM stored_keys WHERE ctid = ANY (ARRAY(
@@ -189,6 +192,7 @@ async def _copy_other_tables(
         f"--snapshot={snapshot}",
         "--format=custom",
         "--compress=0",
+        f"--lock-wait-timeout={DUMP_LOCK_TIMEOUT_MS}",
         f"--file={dump_path}",
     ]
     dump_options += ["--exclude-table-data=*.log_[0-9]+|archived_prompts"]

@@ -101,8 +101,8 @@ class LogRedactor:
         if slot_map is None or slot_map.needs_migration():
             return False
         slot, address = slot_map.compute_key_slot(key), (self._cell, shard)
-        # The source of a resize has a program until its purge.
-        is_held = status is not None or (shard, key) in self._live_keys
-        return slot_map.assignment.get_shard(slot) != address and not (
-            is_held and slot_map.get_source().get_shard(slot) == address
-        )
+        owners = slot_map.get_source().get_shard(slot), slot_map.assignment.get_shard(slot)
+        if address not in owners or owners[0] == owners[1]:
+            return address not in owners
+        # The source of a move has a program until its purge, and the target from its import.
+        return status is None and (shard, key) not in self._live_keys

@@ -143,6 +143,7 @@ class LogWriter:
         keys = chain[CompactionKey](self._live_keys, self._usage)
         compaction.start_purge_if_due(now)
         has_started = compaction.start_if_due(batch.number, keys, now)
+        moved_prompts = _list_moved_prompts(transaction)
         changes = encode_record(self._list_changes(batch, transaction))
         shard_record.purge_number = compaction.purge_number = max(
             compaction.purge_number, _compute_purge_number(batch, transaction)
@@ -164,7 +165,7 @@ class LogWriter:
             compaction.starts if has_started else None,
             usage,
             shard_record if has_started or shard_record != self._shard_record else None,
-            transaction.moved_rows.archived_prompts if transaction.moved_rows else (),
+            moved_prompts,
             transaction.started_at,
             b"",
             self.exported_programs.take_changes(has_started),
@@ -268,6 +269,19 @@ class LogWriter:
                 self._archived_prompts.append((program.key, index, number, offset, length))
                 archived_bytes += PROMPT_OVERHEAD_BYTES + length
         return archived_bytes
+
+
+def _list_moved_prompts(transaction: Transaction) -> list[PromptReference]:
+    """Return the commit's prompts that no entry locates: those of imported and exported calls."""
+    references = list(transaction.moved_rows.archived_prompts if transaction.moved_rows else ())
+    for key, program in transaction.programs.items():
+        if not program.is_live:
+            references += (
+                (key, call.record.index, *call.record.prompt_location)
+                for call in program.open_calls.values()
+                if call.record.prompt_location[0] == transaction.number
+            )
+    return references
 
 
 def _compute_purge_number(batch: Batch, transaction: Transaction) -> int:

@@ -134,10 +134,24 @@ class StoredSlotMap(SlotMapCache):
             await self._store.migrate(self._layout, get_schema_version(version))
         return msgspec.msgpack.encode(offered)
 
+    async def _purge_added_shards(self, offered: SlotMap) -> bool:
+        """Return whether a shard that `offered` adds still has rows, and delete some of them.
+
+        A recovery can remove a shard with data. Once its log is discarded, nothing refers to the
+        results and prompts of its live programs, so its next owner could not delete them.
+        """
+        for shard in range(self.get_shard_count(), offered.get_shard_count(self._cell)):
+            if await self._store.purge_log(shard):
+                return True
+        return False
+
     async def _exchange_map(self, offered: SlotMap) -> None:
         slot_map, body, known_version = self.current, self._stored_body, self.current.version
         if offered.version > slot_map.version:
-            slot_map, body = offered, await self._prepare_map(offered)
+            if await self._purge_added_shards(offered):
+                self._has_offer.set()  # Storing the current map again discards their logs.
+            else:
+                slot_map, body = offered, await self._prepare_map(offered)
         body = await self._store.exchange_slot_map(
             slot_map.version, body, slot_map.get_shard_count(self._cell), known_version
         )

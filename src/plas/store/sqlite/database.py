@@ -384,7 +384,10 @@ class SqliteDatabase:
             ],
         )
         self._insert_rows(
-            "INSERT INTO archived_prompts VALUES (?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
+            """INSERT INTO archived_prompts VALUES (?, ?, ?, ?, ?)
+               ON CONFLICT (shard, key, call_index) DO UPDATE
+               SET content = excluded.content, checksum = excluded.checksum
+               WHERE content <> excluded.content""",
             [
                 (shard, key, index, self._reader.read_logged_prompt(shard, *location))
                 for key, index, *location in batch.archived_prompts
