@@ -137,6 +137,8 @@ class Coordinator:
                         self._cells
                     ):
                         raise ConfigError("another `plas resize` has given the fleet another size")
+                    if slot_map.last_recovery_version > resize_id:  # It can have ended imports.
+                        await self._purge_stale_programs(slot_map)
                     return await self._spread_map(slot_map)
                 if resize is None or (resize.target is None and resize_id is None):
                     await self._add_shards(slot_map)
@@ -236,7 +238,12 @@ class Coordinator:
         if self._awaited_resize_id != resize.resize_id:
             self._awaited_resize_id = resize.resize_id
             self._remaining_wait_s = self._attempt_timeout_s
-        sources = resize.source.count_slots() - slot_map.assignment.count_slots()
+        # After a recovery, a shard can both gain and lose slots.
+        sources = {
+            source: None
+            for slot in sorted({*resize.source.boundaries, *slot_map.assignment.boundaries})[:-1]
+            if (source := resize.source.get_shard(slot)) != slot_map.assignment.get_shard(slot)
+        }
         if not all(await fleet.gather(self._sweep_shard(slot_map, resize, s) for s in sources)):
             await fleet.sleep(STEP_INTERVAL_S)
             self._remaining_wait_s -= STEP_INTERVAL_S * self._time_scale
@@ -246,6 +253,8 @@ class Coordinator:
             # The totals follow a slot, so a store from before the merge also has outdated slots.
             first_slot = resize.source.boundaries[resize.source.shards.index((cell, shard))]
             heir_cell, heir_shard = slot_map.assignment.get_shard(first_slot)
+            closing = ListPrograms(0, shard, slot_map.version, None, ends_resize=True)
+            await fleet.fetch(cell, closing)
             usage = await fleet.fetch(cell, GetUsageHistory(0, shard))
             assert isinstance(usage, ShardUsage)
             await fleet.fetch(heir_cell, MergeUsage(0, heir_shard, usage.records))

@@ -1,5 +1,6 @@
 """Deletes the programs of a shard whose retention period has ended, and later their tombstones."""
 
+from collections.abc import Callable
 from functools import partial
 from itertools import islice
 
@@ -30,6 +31,7 @@ class Retention:
         log_purge: LogPurge,
         guard: SlotGuard | None,
         exporter: Exporter | None,
+        undo_move: Callable[[StoredProgram, float], bool],
     ) -> None:
         self._commits = commits
         self._programs = programs
@@ -41,6 +43,7 @@ class Retention:
         """The number of the oldest commit that was pending at the last tick."""
         self._guard = guard
         self._exporter = exporter
+        self._undo_move = undo_move
 
     def advance_clock(self, elapsed_wall_s: float, is_reachable: bool) -> None:
         """Omit the tick if one commit has been pending throughout it."""
@@ -84,7 +87,7 @@ class Retention:
             self._commits.get_moved_rows().programs[key] = row.status, row.state
         elif is_tombstone:
             self._expire_tombstone(row)
-        else:
+        elif not self._undo_move(row, now):
             self._lifecycle.delete_program(restore_dormant_program(row, now), now)
 
     def _expire_tombstone(self, row: StoredProgram) -> None:

@@ -48,6 +48,7 @@ from plas.scheduler.log.writer import LogWriter
 from plas.scheduler.pools.pool import PoolContext, sum_counters
 from plas.scheduler.pools.registry import ModelPools
 from plas.scheduler.pools.sharing import EngineSharing
+from plas.scheduler.resize.cancelled_moves import CancelledMoves
 from plas.scheduler.resize.demand_transfer import DemandTransfer
 from plas.scheduler.resize.exports import Exporter
 from plas.scheduler.resize.handler import ResizeHandler
@@ -63,7 +64,7 @@ from plas.scheduler.state.records import LostHost, ShardRecord
 from plas.scheduler.state.trace_records import TraceRecord
 from plas.scheduler.state.usage import UsageTotals
 from plas.scheduler.state.volatile_prompts import VolatilePrompts
-from plas.store.interface import Acquisition, Batch, ReadResult
+from plas.store.interface import Acquisition, Batch, ReadResult, StoredProgram
 
 
 class Shard:
@@ -152,6 +153,7 @@ class Shard:
             log_purge=self.log_purge,
             guard=guard,
             exporter=resize.exporter if resize else None,
+            undo_move=self._undo_move,
         )
 
     def _create_state(
@@ -253,6 +255,7 @@ class Shard:
             abandoned=self._abandoned,
             guard=guard,
             serve_request=requests.serve_request,
+            undo_move=self._undo_move,
         )
         self._takeover = ProgramTakeover(
             commits=commits,
@@ -293,9 +296,16 @@ class Shard:
             self.log_purge,
             exporter,
             Importer(guard, commits, programs, self.pools, statistics, self.diversions, take_over),
-            StalePrograms(guard, commits, programs, self.lifecycle, exporter),
+            StalePrograms(guard, commits, programs, exporter),
+            CancelledMoves(
+                guard, commits, programs, self._takeover, exporter, self._log.exported_programs
+            ),
             DemandTransfer(guard, self.pools),
+            self._usage,
         )
+
+    def _undo_move(self, stored: StoredProgram, now: float) -> bool:
+        return self._resize is not None and self._resize.cancelled_moves.undo_move(stored, now)
 
     def _take_over_programs(self, replay: Replay, now: float) -> None:
         for key, snapshot in replay.snapshots.items():

@@ -62,6 +62,7 @@ class ProgramLoader:
         abandoned: AbandonedCalls,
         guard: SlotGuard | None,
         serve_request: Callable[[int, ProgramRequest, Program, float], None],
+        undo_move: Callable[[StoredProgram, float], bool],
     ) -> None:
         self.loading: dict[str, list[QueuedRequest]] = {}
         """The requests that wait for a read from the store, by the key that they name."""
@@ -75,6 +76,7 @@ class ProgramLoader:
         self._abandoned = abandoned
         self._guard = guard
         self._serve_request = serve_request
+        self._undo_move = undo_move
         self._client_connections = ClientConnections()
 
     def handle_request(self, peer: int, request: ProgramRequest, now: float) -> None:
@@ -208,6 +210,9 @@ class ProgramLoader:
             ):
                 self._commits.add_reply(peer, redirect)
                 continue
+            if program is None and any(self._undo_move(row, now) for row in result.programs):
+                self._start_load(key, requests[position:])
+                break
             if program is None and stored is not None and is_program_lost(stored):
                 if result.error:  # Only a row can expire.
                     self._commits.get_moved_rows().programs[key] = LOST_ROW

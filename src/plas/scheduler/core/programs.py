@@ -22,6 +22,7 @@ from plas.scheduler.state.history import decode_summary
 from plas.scheduler.state.host_prompts import HostPrompts
 from plas.scheduler.state.lost_data import build_lost_program, is_program_lost
 from plas.scheduler.state.records import (
+    NO_LOCATION,
     PACKED_LOCATION,
     UNRECORDED_MODEL_NAME,
     CallSummary,
@@ -61,9 +62,8 @@ def restore_program(
 ) -> Program:
     """Return the program without its open calls and attempts. `summaries` are the snapshot's."""
     record = snapshot.record
-    locations = [(summary.index, summary.prompt_location) for summary in summaries]
-    locations += [(call.index, call.prompt_location) for call in record.calls]
-    assert len(locations) == record.call_count, f"the snapshot of program {key!r} lacks a call"
+    locations = {summary.index: summary.prompt_location for summary in summaries}
+    locations |= {call.index: call.prompt_location for call in record.calls}
     tenant, program_id = split_program_key(key)
     if not record.members:
         add_first_member(record, "")
@@ -76,8 +76,9 @@ def restore_program(
         history=dict(zip((call.call_id for call in summaries), snapshot.summaries, strict=True)),
         history_bytes=sum(map(len, snapshot.summaries)),
         logged_prompts=bytearray().join(
-            PACKED_LOCATION.pack(*location)
-            for _, location in sorted(locations)[record.dropped_prompt_count :]
+            # Releases up to 0.5.0 dropped the open calls of a cancelled move, but counted them.
+            PACKED_LOCATION.pack(*locations.get(index, NO_LOCATION))
+            for index in range(record.dropped_prompt_count + 1, record.call_count + 1)
         ),
         members={
             member.model: PoolMember(tenant, program_id, *msgspec.structs.astuple(member))

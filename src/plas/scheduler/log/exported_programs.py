@@ -1,8 +1,11 @@
 """The programs that were live until a resize exported them, and have not been purged.
 
 Until its import, no shard has such a program in memory, so only this table leads a request to it.
-Its *lookup keys* are the retry keys of its abandoned calls, and its aliases.
+Its *lookup keys* are the retry keys of its abandoned calls, and its aliases. A program with open
+calls also has its own key, so that its source can resume it if the move is cancelled.
 """
+
+from collections.abc import Iterator
 
 from plas.protocol.call_keys import get_root
 
@@ -19,6 +22,9 @@ class ExportedPrograms:
 
     def __contains__(self, key: str) -> bool:
         return key in self._lookup_keys
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._lookup_keys)
 
     def set_lookup_keys(self, key: str, lookup_keys: list[bytes]) -> None:
         """An empty list removes the program."""

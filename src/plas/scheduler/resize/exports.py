@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from functools import partial
 
+import msgspec
+
 from plas.protocol.call_keys import get_root
 from plas.protocol.moves import (
     ExportProgram,
@@ -27,10 +29,11 @@ from plas.scheduler.log.exported_programs import ExportedPrograms
 from plas.scheduler.log.purge import LogPurge
 from plas.scheduler.state.abandoned import AbandonedCalls
 from plas.scheduler.state.commits import CommitQueue, TombstoneRange
+from plas.scheduler.state.entities import Program
 from plas.scheduler.state.history import decode_summary
 from plas.scheduler.state.lost_data import LOST_ROW, is_program_lost
 from plas.scheduler.state.reads import PendingRead
-from plas.scheduler.state.records import CallRecord, CallSummary, ImportPosition
+from plas.scheduler.state.records import CallRecord, CallSummary, ImportPosition, ImportRecord
 from plas.store.interface import (
     TOMBSTONE_STATUSES,
     ProgramStatus,
@@ -179,9 +182,6 @@ class Exporter:
         """Make the program dormant, and send a page of what that commit has stored."""
         key = request.move.key
         if (program := self._programs.by_key.get(key)) is not None:
-            is_continuable = (
-                program.is_live and program.record.is_inferred and not program.record.is_finished
-            )
             if program.attempts:
                 for attempt in program.attempts.values():
                     attempt.blocks_export = True
@@ -189,16 +189,25 @@ class Exporter:
                     self._lifecycle.defer_calls(program)
                 self._commits.add_reply(peer, MoveOutcome(request.request_id, "running"))
                 return
-            if not self._lifecycle.hand_over_program(program, self._guard.build_redirect, now):
+            if not self.unload_program(program, now):
                 self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
                 return
-            lookup_keys = [record.retry_key for record in program.abandonments.values()]
-            lookup_keys += list_aliases(program) if is_continuable else ()
-            if lookup_keys:
-                self._exported_programs.set_lookup_keys(key, lookup_keys)
         if call_keys := request.move.call_keys:
             self._guard.transferred_keys.add(request.move.resize_id, call_keys)
         self._read_row(peer, request, partial(self._read_page, peer, request))
+
+    def unload_program(self, program: Program, now: float) -> bool:
+        """Store `program` for its target, unless the next commit is full."""
+        record = program.record
+        is_continuable = program.is_live and record.is_inferred and not record.is_finished
+        if not self._lifecycle.hand_over_program(program, self._guard.build_redirect, now):
+            return False
+        lookup_keys = [item.retry_key for item in program.abandonments.values()]
+        lookup_keys += list_aliases(program) if is_continuable else ()
+        lookup_keys += [program.key.encode()] if program.open_calls else ()
+        if lookup_keys:
+            self._exported_programs.set_lookup_keys(program.key, lookup_keys)
+        return True
 
     def purge_program(self, peer: int, request: PurgeProgram) -> None:
         key = request.move.key
@@ -231,6 +240,9 @@ class Exporter:
             if stored.status == ProgramStatus.DORMANT and not is_program_lost(stored):
                 for summary in map(decode_summary, decode_snapshot(stored.state).summaries):
                     rows.dropped_results.append(summary.result_id)
+            elif stored.status == ProgramStatus.IMPORTING:
+                record = msgspec.msgpack.decode(stored.state, type=ImportRecord)
+                rows.dropped_results += record.result_ids
 
     def _read_row(
         self,
@@ -281,7 +293,7 @@ class Exporter:
         references: list[PromptReference] = []
         result_sizes: list[tuple[int, int]] = []
         prompt_bytes = result_bytes = 0
-        for position in range(request.offset, record.call_count):
+        for position in range(request.offset, len(summaries) + len(record.calls)):
             if prompt_bytes + result_bytes >= PAGE_BYTES or page.call_count >= PAGE_CALL_COUNT:
                 page.status = "incomplete"
                 break

@@ -20,6 +20,7 @@ from plas.scheduler.state.lost_data import LOST_PROMPT_LOCATION, LOST_RESULT_ID,
 from plas.scheduler.state.reads import PendingRead
 from plas.scheduler.state.records import NO_LOCATION, ImportRecord, ProgramSnapshot
 from plas.store.interface import ProgramStatus, ReadProgram, ReadResult, StoredProgram
+from plas.store.migrations.call_index import EMPTY_IMPORT_STATE
 
 MAX_BACKLOG_BYTES = 64 << 20
 """Of a cell's uncommitted pages, besides one per shard. One commit can hold all of them."""
@@ -109,21 +110,21 @@ class Importer:
         if stored is not None and stored.status != ProgramStatus.IMPORTING:
             return self._build_done_outcome(request)
         rows = self._commits.get_moved_rows()
+        record = (
+            msgspec.msgpack.decode(stored.state, type=ImportRecord) if stored else ImportRecord()
+        )
+        has_calls = page.status == "incomplete" or (page.status == "stored" and page.snapshot)
+        if record.call_count and (not has_calls or _exceeds_snapshot(record, page)):
+            rows.dropped_keys.append(key)
+            rows.dropped_results += record.result_ids
+            return MoveOutcome(request.request_id, "incomplete", 0)
         if page.status in ("deleted", "expiring"):
             status = ProgramStatus.DELETED if page.status == "deleted" else ProgramStatus.EXPIRING
             rows.programs[key] = status, page.snapshot
             return self._build_done_outcome(request)
-        record = (
-            msgspec.msgpack.decode(stored.state, type=ImportRecord) if stored else ImportRecord()
-        )
-        if page.status == "stored" and not page.snapshot:
+        if not has_calls:
             rows.programs[key] = LOST_ROW
-            rows.dropped_results += record.result_ids
             return self._build_done_outcome(request)
-        if page.status == "stored" and record.call_count and _exceeds_snapshot(record, page):
-            rows.dropped_keys.append(key)
-            rows.dropped_results += record.result_ids
-            return MoveOutcome(request.request_id, "incomplete", 0)
         if page.offset == record.call_count:
             self._store_calls(key, page, record)
             if page.status == "stored":
@@ -166,8 +167,15 @@ class Importer:
                 self._commits.mark_changed(program)
 
 
+def is_partial_import(row: StoredProgram) -> bool:
+    """A migration creates empty imports, which only hold entries of the call index."""
+    return row.status == ProgramStatus.IMPORTING and row.state != EMPTY_IMPORT_STATE
+
+
 def _exceeds_snapshot(record: ImportRecord, page: ProgramPage) -> bool:
     """Return whether the source has been rolled back since it sent the pages in `record`."""
+    if page.status == "incomplete":
+        return False
     snapshot = decode_snapshot(page.snapshot)
     has_later_results = len(record.result_ids) > len(snapshot.summaries)
     return has_later_results or record.call_count > snapshot.record.call_count

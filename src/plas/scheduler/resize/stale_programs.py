@@ -10,13 +10,13 @@ from itertools import filterfalse
 from plas.protocol.calls import ProgramRequest
 from plas.protocol.moves import MoveOutcome, PurgeStalePrograms
 from plas.protocol.routing import build_program_key
-from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.resize.exports import LISTED_KEY_COUNT, Exporter, build_row_read
+from plas.scheduler.resize.imports import is_partial_import
 from plas.scheduler.state.commits import CommitQueue
 from plas.scheduler.state.reads import PendingRead
-from plas.store.interface import ReadProgramKeys, ReadResult
+from plas.store.interface import ReadProgramKeys, ReadResult, StoredProgram
 
 
 class StalePrograms:
@@ -27,14 +27,12 @@ class StalePrograms:
         guard: SlotGuard,
         commits: CommitQueue,
         programs: Programs,
-        lifecycle: Lifecycle,
         exporter: Exporter,
     ) -> None:
         self.live_keys = set(filterfalse(guard.may_serve, programs.live))
         self._guard = guard
         self._commits = commits
         self._programs = programs
-        self._lifecycle = lifecycle
         self._exporter = exporter
         self._after_key: str | None = ""
         """None once the last page of stored keys has been read."""
@@ -45,8 +43,8 @@ class StalePrograms:
     def unload_programs(self, now: float) -> None:
         """Store as many of the live ones as the next commit can take."""
         for key in sorted(self.live_keys):
-            program, build_redirect = self._programs.live.get(key), self._guard.build_redirect
-            if program and not self._lifecycle.hand_over_program(program, build_redirect, now):
+            program = self._programs.live.get(key)
+            if program and not self._exporter.unload_program(program, now):
                 return
             self.live_keys.remove(key)
 
@@ -80,7 +78,7 @@ class StalePrograms:
 
     def _read_stale_rows(self, page: ReadResult, _now: float) -> None:
         self._after_key = page.programs[-1].key if page.programs else None
-        keys = [row.key for row in page.programs if self._guard.is_stale(row.key)]
+        keys = [row.key for row in page.programs if self._is_orphaned(row)]
         self._pending_read_count = len(keys)
         for key in keys:
             read = build_row_read(key, partial(self._drop_row, key), self._end_read)
@@ -88,5 +86,11 @@ class StalePrograms:
 
     def _drop_row(self, key: str, row: ReadResult, _now: float) -> None:
         self._pending_read_count -= 1
-        if self._guard.is_stale(key):
+        is_current = not self._commits.has_uncommitted_change(key)
+        if self._guard.is_stale(key) or (is_current and any(map(self._is_orphaned, row.programs))):
             self._exporter.drop_program(key, row)
+
+    def _is_orphaned(self, row: StoredProgram) -> bool:
+        """An import is never completed once a recovery or a resize has ended its move."""
+        is_import = is_partial_import(row) and not self._guard.is_moving(row.key)
+        return is_import or self._guard.is_stale(row.key)
