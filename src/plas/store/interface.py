@@ -265,7 +265,9 @@ def build_state(
     """Convert the rows of those tables, which can lack the columns of later schema versions."""
     membership = Membership(
         [
-            SchedulerRow(row["name"], row["incarnation"], "", False, row["heartbeat_count"])
+            SchedulerRow(
+                row["name"], row["incarnation"], row["address"], False, row["heartbeat_count"]
+            )
             for row in schedulers
         ],
         [ShardRow(*(row[name] for name in ShardRow.__struct_fields__)) for row in shards],
