@@ -13,7 +13,7 @@ from plas.engine.adapter.chunks import Chunk, Delta, FunctionDelta, ToolCallDelt
 from plas.engine.adapter.client import ServerError, _ResponseParser
 from plas.protocol.calls import PromptPart
 from plas.protocol.chat import decode_tool_calls
-from plas.protocol.engines import Progress
+from plas.protocol.engines import Progress, Stream
 from plas.protocol.sampling import Sampling
 from tests.engine.server_harness import Harness
 
@@ -178,3 +178,18 @@ def test_failed_request_is_charged_the_work_of_a_server_that_is_faster_than_esti
     harness.engine.fail_request(0, ServerError("cause", status).get_work_extent(), duration_s)
     harness.engine.end_attempt(0, "errored", "cause", duration_s)
     assert harness.get_result(0).unconfirmed_service_us >= work_us
+
+
+def test_progress_says_whether_earlier_output_precedes_its_deltas():
+    harness = Harness()
+    harness.dispatch_call(0)
+    for delta in (Delta(reasoning="think"), Delta(content="text")):
+        harness.send_delta(0, delta)
+        harness.engine.report_progress(0.0, 0.0, streaming_only=True)
+    harness.engine.handle_command(Stream(0, 0), 0.0)
+    reports = [item for item in harness.list_reports(Progress) if item.deltas]
+    assert [([delta.text for delta in item.deltas], item.continues_deltas) for item in reports] == [
+        (["think"], False),
+        (["text"], True),
+        (["think", "text"], False),
+    ]

@@ -6,6 +6,7 @@ import pytest
 from plas.protocol import calls
 from plas.protocol.calls import Wait
 from plas.protocol.engines import (
+    REASONING_CHANNEL,
     TEXT_CHANNEL,
     Dispatch,
     EngineDraining,
@@ -95,3 +96,19 @@ def test_cancelled_stream_counts_the_tokens_previewed_after_a_cancelled_drain(ha
     harness.host.report(build_batches(dispatch))
     harness.send(calls.CancelCall, "c0")
     assert sum(record.usage.output_tokens for record in harness.get_usage_records()) == 7
+
+
+def test_joining_stream_starts_with_the_first_channel(harness):
+    first = harness.submit("c0", wait=Wait.STREAM)
+    [dispatch] = harness.host.take_commands(Dispatch)
+    reasoning = build_progress(dispatch, 0, "reasoning")
+    reasoning.deltas[0].channel = REASONING_CHANNEL
+    harness.host.report(reasoning)
+    second = harness.submit("c0", wait=Wait.STREAM)
+    text = build_progress(dispatch, 0, "text")
+    text.continues_deltas = True
+    harness.host.report(text)
+    assert [delta.text for delta in first[1:]] == ["reasoning", "text"]
+    reasoning.deltas += text.deltas
+    harness.host.report(reasoning)
+    assert [delta.text for delta in second[1:]] == ["reasoning", "text"]

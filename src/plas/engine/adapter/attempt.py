@@ -231,6 +231,7 @@ class Attempt:
             progress.prompt_tokens = timings.cache_n + timings.prompt_n
             progress.cached_tokens = timings.cache_n
         if self.is_streaming:
+            progress.continues_deltas = output.has_streamed_output()
             progress.deltas = output.take_deltas() or None
         if self.needs_grant():
             progress.needs_grant = True

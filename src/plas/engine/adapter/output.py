@@ -87,6 +87,10 @@ class Output:
         self._streamed_lengths.clear()
         self._update_previews()
 
+    def has_streamed_output(self) -> bool:
+        """Return whether the next deltas continue those that were taken since the last rewind."""
+        return any(self._streamed_lengths.values())
+
     def take_deltas(self) -> list[OutputDelta]:
         """Return the output that has not been streamed."""
         self._flush_run()

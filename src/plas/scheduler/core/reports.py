@@ -162,8 +162,7 @@ class ReportHandler:
             if call.streams:
                 delta = OutputDelta(TEXT_CHANNEL, offset, new_text)
                 self._waiters.send_preview(call, progress.attempt_id, delta)
-        for delta in progress.deltas or ():
-            self._waiters.send_preview(call, progress.attempt_id, delta, is_repeatable=True)
+        self._waiters.send_server_previews(call, progress)
         if new_text or has_new_tokens:
             call.wait_started_at = now - progress.waited_s
         if progress.needs_grant:

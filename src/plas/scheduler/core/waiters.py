@@ -17,7 +17,7 @@ from plas.protocol.calls import (
     TextDelta,
     Wait,
 )
-from plas.protocol.engines import TEXT_CHANNEL, OutputDelta
+from plas.protocol.engines import TEXT_CHANNEL, OutputDelta, Progress
 from plas.protocol.moves import Redirect
 from plas.scheduler.core.call_views import describe_open_call
 from plas.scheduler.state.abandoned import AbandonedCalls, Abandonment
@@ -100,17 +100,24 @@ class Waiters:
             program.result_waiters = {}
         program.result_waiters.setdefault(after_sequence, {})[waiter] = None
 
-    def send_preview(
-        self, call: OpenCall, attempt_id: int, delta: OutputDelta, is_repeatable: bool = False
-    ) -> None:
-        """`is_repeatable` means that the `Stream` command of a new stream makes the host repeat it.
+    def send_preview(self, call: OpenCall, attempt_id: int, delta: OutputDelta) -> None:
+        for waiter in call.streams:
+            self._send_delta(call, waiter, delta)
+            waiter.previewed_id = attempt_id
 
-        Such a delta does not wait for that command's commit, or the host's batches could pass it.
+    def send_server_previews(self, call: OpenCall, progress: Progress) -> None:
+        """The `Stream` command of a new stream makes the host repeat its deltas from the start.
+
+        The stream skips earlier ones, which would start it in a later channel. Nor does a delta
+        wait for that command's commit, or the host's batches could pass it.
         """
         for waiter in call.streams:
-            if not (is_repeatable and waiter.commit_number > self._commits.completed_number):
+            if waiter.commit_number > self._commits.completed_number:
+                continue
+            waiter.has_output_start |= not progress.continues_deltas
+            for delta in (progress.deltas or ()) if waiter.has_output_start else ():
                 self._send_delta(call, waiter, delta)
-                waiter.previewed_id = attempt_id
+                waiter.previewed_id = progress.attempt_id
 
     def relay_previews(self, batches_by_peer: dict[int, bytes]) -> None:
         for peer, batch in batches_by_peer.items():

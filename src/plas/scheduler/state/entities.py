@@ -48,6 +48,8 @@ class Waiter(msgspec.Struct, gc=False, eq=False):
     """For a stream, the commit that sends its latest reply."""
     previewed_id: int | None = None
     """For a stream, the ID of the attempt that has produced its latest preview."""
+    has_output_start: bool = False
+    """For a stream, whether a real server's deltas have reached it from the start."""
 
 
 class EngineHandle(msgspec.Struct, gc=False, eq=False):
