@@ -16,6 +16,7 @@ GATES = {
 withholds it until finalization. A struct's key covers its fields. For a removal, that file is the
 one whose gate has ended the use in the previous version."""
 DROPPABLE_FIELDS = {
+    "protocol.AttachedEngine.08": "without it, the server counts as one with the longest context",
     "protocol.Dispatch.24": "a host that lacks it does not check the model",
     "protocol.Progress.13": "without it, a cancelled stream's prompt is estimated",
     "protocol.Progress.14": "without it, a new stream can start at any report",

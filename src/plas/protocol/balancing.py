@@ -23,6 +23,8 @@ class AttachedEngine(msgspec.Struct, array_like=True, gc=False):
     is_server: bool = False
     is_borrowed: bool = False
     variants: tuple[str, ...] = ()
+    is_context_assumed: bool = False
+    """The server states no context length, so it can be shorter than `context_tokens`."""
 
 
 class PoolReport(msgspec.Struct, array_like=True, gc=False):
