@@ -8,7 +8,7 @@ kubeconfig's plugin, and at a watch error without `reason`.
 **Cause.** Discovered numbers had no range. The calibration divided by the work of a sample without any. Discovery took a plugin's
 failure for a wrong configuration, and expected only some exceptions of its client.
 
-**Fix.** A number beyond its range is unknown. A sample without work leaves the speed as it is. After its first list, discovery
+**Fix.** A number beyond its range is unknown, and a load report with one is ignored. A sample without work leaves the speed as it is. After its first list, discovery
 keeps the known servers through any failure.
 
 **Cost.** None.

@@ -1,9 +1,14 @@
 """No number in a server's response stops its engine host."""
 
+import asyncio
+import json
+from unittest.mock import AsyncMock
+
 import msgspec
 import pytest
 
 from plas.engine.adapter.calibration import Calibration
+from plas.engine.adapter.gauges import fetch_load
 from plas.engine.adapter.server_info import ServerInfo
 from plas.protocol.engines import EngineSpec
 
@@ -18,6 +23,14 @@ def test_value_beyond_its_range_is_unknown(name, value):
     info.discard_invalid_values()
     assert info == ServerInfo(kind="generic", model="m", **values | {name: None})
     assert msgspec.msgpack.encode(info.build_spec(EngineSpec(0, "server", 100_000)))
+
+
+@pytest.mark.parametrize("name", ["num_running_reqs", "num_waiting_reqs", "num_used_tokens"])
+@pytest.mark.parametrize(("value", "is_valid"), [(8, True), (10**30, False)])
+def test_load_report_beyond_its_range_is_ignored(name, value, is_valid):
+    body = json.dumps({"loads": [{"num_running_reqs": 1, name: value}]}).encode()
+    client = AsyncMock(fetch=AsyncMock(return_value=body))
+    assert (asyncio.run(fetch_load(client, "sglang", 0)) is not None) == is_valid
 
 
 def test_first_sample_of_a_fully_cached_prompt_keeps_the_speed():

@@ -44,6 +44,8 @@ def test_misses_of_one_tenant_reject_no_change_of_another(harness, monkeypatch):
     for index in range(5):
         request = calls.DeleteProgram(-1 - index, 0, "other", f"p{index}")
         harness.shard.handle_request(GATEWAY_PEER, request, harness.now)
+        harness.commit()
+        assert harness.replies[request.request_id][0].code == "program_not_found"
     assert harness.send(calls.DeleteProgram, arrived_at=harness.now - 1)[0].status == "deleted"
 
 

@@ -2,6 +2,10 @@
 
 import msgspec
 
+from plas.engine.adapter.server_info import MAX_SLOT_COUNT
+
+MAX_TOTAL = 1 << 63
+
 
 class ServerLoad(msgspec.Struct, frozen=True):
     running_count: int
@@ -20,6 +24,12 @@ class ServerLoad(msgspec.Struct, frozen=True):
     """The tokens of SGLang's cache that its requests hold."""
     preemption_count: int | None = None
     """vLLM counts a preemption at the next output of its request."""
+
+    def __post_init__(self) -> None:
+        request_counts = (self.running_count, self.waiting_count, self.deferred_count)
+        totals = (*self.get_work_counts(), self.output_tokens, self.preemption_count or 0)
+        if max(map(abs, request_counts)) > MAX_SLOT_COUNT or max(map(abs, totals)) > MAX_TOTAL:
+            raise ValueError("a number in the load report is out of range")
 
     def count_used_tokens(self, cache_tokens: int) -> int:
         return self.used_tokens or self.used_cache_ppm * cache_tokens // 1_000_000
