@@ -172,3 +172,31 @@ def test_waiting_read_of_results_skips_a_deleted_call_that_ends_later(harness):
     harness.submit("c2")
     harness.complete_all()
     assert [call.call_id for call in replies[0].calls] == ["c2"]
+
+
+@pytest.mark.parametrize("ending", ["unstored", "unstored copy", "failed", "cancelled"])
+@pytest.mark.parametrize("is_open_at_deletion", [False, True])
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_follow_up_that_no_call_can_continue_keeps_no_deleted_text(
+    build_harness, ending, is_open_at_deletion, has_takeover
+):
+    harness = build_harness(log_limits=LogLimits(retained_s=30))
+    harness.submit("c0", content=b"private input")
+    harness.complete_all(text="private output")
+    fields = {"content": b"private input"} if ending == "unstored copy" else {"parent": "c0"}
+    harness.submit("c1", retains_prompt="unstored" not in ending, **fields)
+    if is_open_at_deletion:
+        delete_call(harness, "c0")
+    if has_takeover:
+        harness.restart()
+    if ending == "cancelled":
+        harness.send(calls.CancelCall, "c1")
+    harness.complete_all(outcome="failed" if ending == "failed" else "completed")
+    result = harness.get_call("c1")
+    if not is_open_at_deletion:
+        delete_call(harness, "c0")
+    harness.advance(PURGE_DURATION_S, harness.host)
+    assert not any(map(harness.is_stored, (b"private input", b"private output")))
+    harness.restart()
+    assert harness.get_call("c1") == result
+    assert harness.submit("c2", parent="c1")[0].code == "unknown_dependency"

@@ -37,6 +37,7 @@ from plas.scheduler.state.entities import (
     OpenCall,
     Program,
 )
+from plas.scheduler.state.erasure import needs_erasure
 from plas.scheduler.state.history import (
     decode_summary,
     get_text_bytes,
@@ -315,6 +316,7 @@ class Lifecycle:
             model=call.member.model,
             request_hash=record.request_hash,
             variant=record.variant,
+            retains_prompt=record.retains_prompt,
         )
         call.phase = CallPhase.FINAL
         del program.open_calls[record.call_id]
@@ -332,7 +334,7 @@ class Lifecycle:
             else:
                 self._abandoned.record_result(call, summary)
         self._waiters.send_result(call, result)
-        if record.index in program.record.deleted_indexes:
+        if needs_erasure(program, record.index):
             self._programs.erase_deleted_calls(program)
         unblocked = []
         for dependent in call.dependents or ():

@@ -213,6 +213,7 @@ def build_call_record(
         model_name=request.model_name,
         request_hash=request.request_hash,
         response_id=request.response_id,
+        retains_prompt=request.retains_prompt,
     )
     if program.open_calls:
         pending_bytes = program.pending_bytes + record.measure_parameters()

@@ -21,6 +21,7 @@ from plas.scheduler.log.transferred_keys import TransferredKeys
 from plas.scheduler.state.commits import RESULT_INDEX_BITS, Transaction, encode_record
 from plas.scheduler.state.entities import OpenCall, Program
 from plas.scheduler.state.history import iterate_newest_first
+from plas.scheduler.state.lost_data import LOST_RESULT_ID
 from plas.scheduler.state.records import (
     PACKED_LOCATION,
     CallRecord,
@@ -298,6 +299,8 @@ def _compute_purge_number(batch: Batch, transaction: Transaction) -> int:
         return batch.number + 1
     if not batch.dropped_results:
         return 0
+    if LOST_RESULT_ID in batch.dropped_results:  # No result dates that call's prompt.
+        return batch.number + 1
     return min(max(batch.dropped_results) >> RESULT_INDEX_BITS, batch.number) + 1
 
 

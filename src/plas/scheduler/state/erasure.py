@@ -1,5 +1,7 @@
 """Erases the text of deleted calls. See journal/stored-responses.md."""
 
+from math import inf
+
 from msgspec.structs import replace
 
 from plas.scheduler.state.commits import encode_record
@@ -10,30 +12,52 @@ from plas.scheduler.state.records import NO_LOCATION, PACKED_LOCATION, CallSumma
 
 
 def erase_summaries(program: Program) -> list[CallSummary]:
-    """Detach from its text each deleted call that no remaining call has in its prompt.
+    """Drop the result of each deleted call, and each prompt that no later call can continue.
 
-    Return their former summaries, whose prompts and results the next commit must drop.
+    A call keeps both while an open call or a continuable one has it in its prompt. Return the
+    former summaries, whose prompts and results the next commit must drop.
     """
     erased, needed_ids = [], {call.record.parent for call in program.open_calls.values()}
+    program.erased_call_count = program.record.call_count
     for summary in list(iterate_newest_first(program)):  # A call is final after its parent.
-        if summary.index not in program.record.deleted_indexes or summary.call_id in needed_ids:
+        is_deleted = summary.index in program.record.deleted_indexes
+        if summary.call_id in needed_ids or (_is_continuable(summary) and not is_deleted):
             needed_ids.add(summary.parent)
-        elif (remainder := _remove_text(summary)) != summary:
+        elif is_deleted and (remainder := _remove_result(_remove_prompt(summary))) != summary:
             erased.append(summary)
             _replace_summary(program, remainder)
+        elif not summary.is_volatile:  # Its prompt can have a copy of a deleted call's text.
+            erased.append(_remove_result(summary))
+            _replace_summary(program, _remove_prompt(summary))
     return erased
 
 
-def _remove_text(summary: CallSummary) -> CallSummary:
-    """Like a call that has never stored a prompt, and whose result is lost, it can still move."""
-    return replace(
-        summary,
-        prompt_key=0,
-        prompt_location=NO_LOCATION,
-        is_volatile=True,
-        result_id=LOST_RESULT_ID,
-        result_bytes=0,
-    )
+def needs_erasure(program: Program, index: int) -> bool:
+    """Return whether to erase now that the call `index` has become final.
+
+    Each call that was open at a deletion can have kept text. One scan follows the last of them.
+    """
+    deleted_indexes = program.record.deleted_indexes
+    if not deleted_indexes or index in deleted_indexes:
+        return bool(deleted_indexes)
+    if program.erased_call_count is None:
+        program.erased_call_count = program.record.call_count
+    oldest = next(iter(program.open_calls.values()), None)
+    return index <= program.erased_call_count < (oldest.record.index if oldest else inf)
+
+
+def _is_continuable(summary: CallSummary) -> bool:
+    return summary.status == "completed" and summary.retains_prompt and not summary.is_volatile
+
+
+def _remove_prompt(summary: CallSummary) -> CallSummary:
+    """Like a call that has never stored a prompt, it can still move."""
+    return replace(summary, prompt_key=0, prompt_location=NO_LOCATION, is_volatile=True)
+
+
+def _remove_result(summary: CallSummary) -> CallSummary:
+    """Like a call whose result is lost, it can still move."""
+    return replace(summary, result_id=LOST_RESULT_ID, result_bytes=0)
 
 
 def _replace_summary(program: Program, summary: CallSummary) -> None:
