@@ -142,6 +142,17 @@ async def test_only_archived_prompts_outlive_the_log(store: Store) -> None:
     assert (await store.commit([batch]))[0].reads == [ReadResult(values=[b"aa"])]
 
 
+@pytest.mark.parametrize("length", [2, 3000])
+async def test_archived_prompt_replaces_that_of_a_former_program(store: Store, length) -> None:
+    for number, content in enumerate([b"a" * length, b"b" * length], 1):
+        references = [("p", 1, number, 0, length)]
+        await store.commit([build_batch(number, prompts=content, archived_prompts=references * 2)])
+    await store.commit([build_batch(3, log_start=3)])
+    await maintain_log(store, 0)
+    batch = build_batch(4, log_start=3, reads=[ReadPrompts([("p", 1, 0, 0, length)])])
+    assert (await store.commit([batch]))[0].reads == [ReadResult(values=[content])]
+
+
 def read_rows(store: Store, request: pytest.FixtureRequest, tmp_path: Path, query: str) -> list:
     if isinstance(store, PostgresStore):
         return request.getfixturevalue("postgres").execute("SET search_path = plas_cell_0", query)

@@ -331,12 +331,22 @@ BEGIN
         applied_number := logged_number;
         new_log_start := changes['log_start']::bigint;
         IF changes['added'] <> '[]' THEN
-            INSERT INTO archived_prompts (shard, key, call_index, content, content_checksums)
+            -- A former program with the same key can have left a row.
+            INSERT INTO archived_prompts AS stored
+                (shard, key, call_index, content, content_checksums)
             SELECT archived_shard, item ->> 0, item[1]::integer, prompt, compute_checksums(prompt)
             FROM (
                 SELECT item, read_logged_prompt(archived_shard, item) AS prompt
-                FROM jsonb_array_elements(changes['added']) AS item) AS added
-            ON CONFLICT DO NOTHING;
+                FROM (
+                    SELECT DISTINCT ON (item[0], item[1]) item
+                    FROM jsonb_array_elements(changes['added']) WITH ORDINALITY AS items (item, n)
+                    ORDER BY item[0], item[1], n DESC) AS latest) AS added
+            ON CONFLICT (shard, key, call_index) DO UPDATE
+            SET content = excluded.content, content_checksums = excluded.content_checksums
+            WHERE (stored.shard, stored.key, stored.call_index)
+                = (excluded.shard, excluded.key, excluded.call_index)
+            AND coalesce(stored.content_checksums, stored.content)
+                <> coalesce(excluded.content_checksums, excluded.content);
             INSERT INTO stored_keys
             SELECT archived_shard, 'a', get_child_key(item ->> 0, int4send(item[1]::integer))
             FROM jsonb_array_elements(changes['added']) AS item ON CONFLICT DO NOTHING;
