@@ -6,9 +6,10 @@ import pytest
 
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.media_urls import MediaUrlValidator
+from plas.launcher.cluster import encode_config
 from plas.protocol import calls
 from plas.protocol.chat import ChatMessage, decompress_content
-from plas.runtime.config import AuthSettings
+from plas.runtime.config import AuthSettings, CellSettings, ClusterConfig
 
 KEYS, HEADERS = {"key": "tenant"}, {"x-api-key": "key"}
 URL, DATA_URL = "http://private.invalid/a.png", "data:image/png;base64,AAAA"
@@ -171,3 +172,10 @@ def test_inline_media_allowed_hosts_and_text_pass(part):
 def test_entry_that_matches_no_host_is_invalid(host):
     with pytest.raises(ValueError, match="allowed_media_hosts"):
         AuthSettings(allowed_media_hosts=[host])
+
+
+def test_hosts_can_be_allowed_without_a_key_that_the_previous_release_rejects(monkeypatch):
+    assert b"allowed_media_hosts" not in encode_config(ClusterConfig([CellSettings()]))
+    monkeypatch.setenv("PLAS_ALLOWED_MEDIA_HOSTS", "A.invalid, b.invalid")
+    auth = AuthSettings(KEYS, allowed_media_hosts=["b.invalid"])
+    assert auth.allowed_media_hosts == ["b.invalid", "a.invalid"]

@@ -254,10 +254,10 @@ def test_numeric_text_and_fractional_weights_are_kept(tmp_path):
     values = {"tenants": {"b": {"weight": 1234567}}, "auth": {"allowedMediaHosts": ["a.example"]}}
     objects = render_objects(values, *options)
     config = load_node_config(write_config(objects, tmp_path), 0)
-    assert (config.auth.api_keys, config.auth.allowed_media_hosts) == (
-        {"k": "1234567"},
-        ["a.example"],
-    )
+    assert config.auth.api_keys == {"k": "1234567"}
+    variable = {"name": "PLAS_ALLOWED_MEDIA_HOSTS", "value": "a.example"}
+    for workload in select_objects(objects, "Deployment").values():
+        assert get_container(workload)["env"] == [variable]
     assert [config.tenants[name].weight for name in "ab"] == [0.5, 1234567]
     gateway = select_objects(objects, "Deployment")["fleet-gateway-0"]
     assert get_container(gateway)["image"] == "plas:20270110"

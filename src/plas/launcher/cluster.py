@@ -89,11 +89,11 @@ class ClusterSource(Protocol):
 
 
 def encode_config(config: ClusterConfig) -> bytes:
-    """TOML has no null, so unset values are left out."""
+    """Unset values are left out: TOML has no null, and the previous release rejects a new key."""
 
     def drop_nulls(value: Any) -> Any:
         if isinstance(value, dict):
-            return {key: drop_nulls(item) for key, item in value.items() if item is not None}
+            return {key: drop_nulls(item) for key, item in value.items() if item not in (None, [])}
         return [drop_nulls(item) for item in value] if isinstance(value, list | tuple) else value
 
     return tomli_w.dumps(drop_nulls(msgspec.to_builtins(config))).encode()

@@ -1,6 +1,7 @@
 """The configuration file that every node of a fleet shares."""
 
 import math
+import os
 import re
 import tomllib
 from hashlib import sha256
@@ -21,6 +22,8 @@ from plas.protocol.slots import CellEntry, SlotMap, build_initial_map
 
 BatchPause = Annotated[float, msgspec.Meta(ge=0, le=0.05)]
 ModelName = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
+MEDIA_HOSTS_VARIABLE = "PLAS_ALLOWED_MEDIA_HOSTS"
+"""Adds to `auth.allowed_media_hosts`, which release 0.5.0 rejects during a rolling upgrade."""
 _TENANT_PATTERN = re.compile(r"[^\x00-\x1f\x7f-\x9f]{1,256}")
 _MEDIA_HOST_PATTERN = re.compile(r"\*|[\w.-]+|[0-9a-fA-F]*:[0-9a-fA-F]*:[0-9a-fA-F:.]*", re.ASCII)
 KEY_HASH_PREFIX = "sha256:"
@@ -67,13 +70,15 @@ class AuthSettings(Settings, frozen=True):
             *map(compute_key_digest, [*self.api_keys, *self.operator_keys])
         }:
             raise ValueError("`auth` contains an empty key")
-        for host in self.allowed_media_hosts:
+        variable_hosts = os.environ.get(MEDIA_HOSTS_VARIABLE, "").replace(",", " ").split()
+        hosts = [*dict.fromkeys(map(str.lower, [*self.allowed_media_hosts, *variable_hosts]))]
+        for host in hosts:
             if not _MEDIA_HOST_PATTERN.fullmatch(host):
                 raise ValueError(
-                    "an entry of `auth.allowed_media_hosts` must be `*`, or a host name or IP "
-                    f"address without a scheme, port or wildcard, not {host[:100]!r}"
+                    f"an entry of `auth.allowed_media_hosts` or {MEDIA_HOSTS_VARIABLE} must be "
+                    "`*`, or a host name or IP address without a scheme, port or wildcard, not "
+                    f"{host[:100]!r}"
                 )
-        hosts = [host.lower() for host in self.allowed_media_hosts]
         msgspec.structs.force_setattr(self, "allowed_media_hosts", hosts)
         tenants_by_digest: dict[bytes, str] = {}
         for key, tenant in self.api_keys.items():

@@ -19,9 +19,6 @@ initial_cell_count = 1
 
 [auth]
 operator_keys = {{ $values.auth.operatorKeys | default (list (get .credentials "operator-key")) | toJson }}
-{{- with $values.auth.allowedMediaHosts }}
-allowed_media_hosts = {{ toJson . }}
-{{- end }}
 
 [auth.api_keys]
 {{- range $key, $tenant := $values.auth.apiKeys | default (dict (get .credentials "api-key") "default") }}

@@ -68,6 +68,11 @@ containers:
       {{- end }}
 {{- end }}
 
+{{/* It is not in the configuration file, which pods of release 0.5.0 read during an upgrade. */}}
+{{- define "plas.mediaHostsVariable" -}}
+{name: PLAS_ALLOWED_MEDIA_HOSTS, value: {{ join "," .Values.auth.allowedMediaHosts | quote }}}
+{{- end }}
+
 {{- define "plas.podIndexVariable" -}}
 name: POD_INDEX
 valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}

@@ -30,6 +30,8 @@ spec:
     spec:
       restartPolicy: Never
       {{- include "plas.podSpec" $context | nindent 6 }}
+          env:
+            - {{ include "plas.mediaHostsVariable" . }}
           command: [python, -c]
           args:
             - |

@@ -58,8 +58,9 @@ subjects:
             {{- range $.Values.engine.arguments }}
             - {{ quote . }}
             {{- end }}
-          {{- with $servers.apiKeySecretName }}
           env:
+            - {{ include "plas.mediaHostsVariable" $ }}
+          {{- with $servers.apiKeySecretName }}
             - name: PLAS_SERVER_API_KEY
               valueFrom: {secretKeyRef: {name: {{ quote . }}, key: api-key}}
           {{- end }}

@@ -26,6 +26,8 @@ spec:
             - --config=/etc/plas/fleet.toml
             - --cell={{ $cell }}
             - --listen=0.0.0.0:8000
+          env:
+            - {{ include "plas.mediaHostsVariable" $ }}
           ports:
             - {name: api, containerPort: 8000}
           resources: {{ toJson $.Values.gateway.resources }}
