@@ -148,6 +148,8 @@ class AbandonmentRecord(Record):
     call_id: str
     retry_key: bytes
     needs_marked_retry: bool
+    timeout_s: float = 60.0
+    """Wall seconds after which the call is cancelled. They restart under a new owner."""
 
 
 class MemberRecord(Record):
