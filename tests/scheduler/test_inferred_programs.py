@@ -8,7 +8,7 @@ from plas.protocol.engines import Dispatch
 from plas.protocol.routing import build_program_key
 from plas.protocol.segments import build_segment, pack_segment
 from plas.protocol.settings import Limits
-from plas.scheduler.core.aliases import MAX_CONTINUATION_COUNT
+from plas.scheduler.core.aliases import MAX_CONTINUATION_COUNT, RESTORED_REPLY_COUNT
 from tests.scheduler.shard_harness import build_finished
 from tests.scheduler.test_log import SMALL_LIMITS
 
@@ -178,3 +178,28 @@ def test_call_joins_no_program_whose_root_its_resubmission_could_not_name(harnes
     submit(harness, "first", "follow-up", **session)
     harness.host.complete_next()
     assert submit(harness, "second", "next", **session).program_id == "second"
+
+
+def continue_reply(harness, call_id):
+    """Return the program of a call with `REPLY_ALIAS`, after the resends of a gateway."""
+    new_id, fields = f"root~plas-{call_id}", {"alias": REPLY_ALIAS, "is_first_send": True}
+    reply = submit(harness, new_id, call_id, **fields)
+    for code in ("idle_program", "program_finished"):
+        if getattr(reply, "code", "") == code:
+            program_id = reply.program_id or new_id
+            reply = submit(harness, program_id, call_id, ignores_idle_program=True, **fields)
+    harness.host.complete_next(text=f"after {call_id}")
+    return reply.program_id
+
+
+def test_idle_program_is_continued_after_a_takeover_but_not_for_ever(build_harness):
+    harness = build_harness(log_limits=SMALL_LIMITS, idle_timeout_s=5)
+    submit(harness, "root~plas-first", "first")
+    harness.host.complete_next()
+    program_ids = []
+    for index in range(RESTORED_REPLY_COUNT + 1):
+        harness.advance(6, harness.host)
+        assert not harness.shard.programs.live
+        harness.restart()
+        program_ids.append(continue_reply(harness, f"c{index}"))
+    assert program_ids == ["root~plas-first"] * RESTORED_REPLY_COUNT + [f"root~plas-c{index}"]

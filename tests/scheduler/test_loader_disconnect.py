@@ -1,6 +1,7 @@
 from unittest.mock import Mock
 
 from plas.protocol.calls import GetProgram
+from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.loader import ProgramLoader
 from plas.store.interface import ReadResult
 
@@ -15,10 +16,12 @@ def test_stale_read_is_not_repeated_after_its_only_peer_has_disconnected():
         lookups=Mock(),
         programs=Mock(live={}, find=lambda _: None),
         call_index=Mock(),
+        aliases=Aliases(),
         waiters=Mock(remove_peer=lambda *_: []),
         admission_queue=Mock(),
         abandoned=Mock(),
         guard=None,
+        undo_move=Mock(),
         serve_request=serve_request,
     )
     loader.handle_request(7, GetProgram(1, 0, "tenant", "program"), 0.0)

@@ -57,7 +57,8 @@ def test_rows_of_generated_call_ids_expire(build_harness, idle_timeout_s, has_ta
     harness = build_harness(idle_timeout_s=idle_timeout_s)
     call_ids = [run_generated_call(harness) for _ in range(3)]
     advance_with_purges(harness, 2 * RETENTION_S - 1)
-    assert count_rows(harness) == [1, 3, 0, 0]
+    reply_row_count = int(idle_timeout_s < RETENTION_S)
+    assert count_rows(harness) == [1, 3 + reply_row_count, 0, 0]
     assert resubmit_call(harness, call_ids[0]) == "program_deleted"
     if has_takeover:
         harness.restart()

@@ -58,6 +58,11 @@ def compute_call_digest(call_id: str, prompt_cache_key: str | None = None) -> by
     return xxh3_64_digest(f"{call_id}\n{prompt_cache_key}".encode())
 
 
+def compute_alias_digest(reply_alias: bytes) -> bytes:
+    """Return the digest under which an idle program is indexed by its last reply."""
+    return xxh3_64_digest(reply_alias, seed=2)
+
+
 def build_call_keys(program_key: str, digests: Iterable[bytes]) -> list[bytes]:
     root_hash = hash_id(get_root(program_key))
     return [root_hash + digest for digest in digests]

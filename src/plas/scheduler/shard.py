@@ -250,6 +250,7 @@ class Shard:
             lookups=self._lookups,
             programs=programs,
             call_index=self.call_index,
+            aliases=self._aliases,
             waiters=waiters,
             admission_queue=admission.queue,
             abandoned=self._abandoned,

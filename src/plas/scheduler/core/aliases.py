@@ -1,7 +1,8 @@
 """Finds the inferred program that a stock client's request continues.
 
 An alias is a session's key, or a reply of the program together with the message before it. The
-next owner restores the aliases of live programs from the log. A missing one only starts a program.
+next owner restores the aliases of live programs from the log, and an idle program's last reply has
+a row in the call index. A missing alias only starts a program.
 """
 
 from collections import OrderedDict
@@ -9,6 +10,8 @@ from itertools import islice
 
 import msgspec
 
+from plas.protocol.call_keys import build_call_keys, compute_alias_digest
+from plas.protocol.calls import ProgramRequest, Submit
 from plas.protocol.routing import SESSION_SEPARATOR, get_session_hash
 from plas.protocol.segments import SEGMENT_BYTES
 from plas.scheduler.state.entities import Program
@@ -35,6 +38,14 @@ def list_aliases(program: Program) -> list[bytes]:
         return [program.record.session_alias]
     summaries = islice(iterate_newest_first(program), RESTORED_REPLY_COUNT)
     return [_build_reply_alias(item) for item in summaries if item.status == "completed"]
+
+
+def list_idle_digests(program: Program) -> list[bytes]:
+    """Return the digests under which the call index has `program` once it has left memory."""
+    record = program.record
+    if record.session_alias or not (record.is_inferred and program.expects_calls()):
+        return []
+    return list(map(compute_alias_digest, list_aliases(program)[:1]))
 
 
 def _build_reply_alias(summary: CallSummary) -> bytes:
@@ -84,6 +95,18 @@ class Aliases:
                 if program.open_calls or summary is not summaries[-1]:
                     self.consume(program.tenant, alias)
 
+    def list_unknown_keys(self, program_key: str, request: ProgramRequest) -> list[bytes]:
+        """Return the key in the call index of the request's reply alias, unless that is known."""
+        if type(request) is not Submit or request.is_session_alias or not request.alias:
+            return []
+        if request.ignores_idle_program or self.find(request.tenant, request.alias):
+            return []
+        return build_call_keys(program_key, [compute_alias_digest(request.alias)])
+
+    def restore_idle_program(self, request: Submit, program_key: str) -> None:
+        """Register the program that the call index has for the alias of `request`."""
+        self._add_target(request.tenant, request.alias, AliasTarget(program_key, {}, True))
+
     def find(self, tenant: str, alias: bytes) -> AliasTarget | None:
         """Return the most recently registered target of `alias`, or else the last consumed one."""
         targets = self._targets.get((tenant, alias))
@@ -120,9 +143,12 @@ class Aliases:
         return targets.pop()
 
     def _register(self, program: Program, alias: bytes) -> None:
-        key = (program.tenant, alias)
         engines = {model: member.last_engine for model, member in program.members.items()}
         target = AliasTarget(program.key, engines, program.expects_calls())
+        self._add_target(program.tenant, alias, target)
+
+    def _add_target(self, tenant: str, alias: bytes, target: AliasTarget) -> None:
+        key = (tenant, alias)
         self._targets.setdefault(key, []).append(target)
         self._targets.move_to_end(key)
         self._target_count += 1

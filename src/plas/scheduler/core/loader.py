@@ -16,6 +16,7 @@ from plas.protocol.calls import (
 )
 from plas.protocol.routing import build_program_key, split_program_key
 from plas.scheduler.core.admission_queue import AdmissionQueue
+from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.call_index import CallIndex, decode_entries, list_call_keys
 from plas.scheduler.core.client_connections import ClientConnections
 from plas.scheduler.core.lookups import Lookups
@@ -57,6 +58,7 @@ class ProgramLoader:
         lookups: Lookups,
         programs: Programs,
         call_index: CallIndex,
+        aliases: Aliases,
         waiters: Waiters,
         admission_queue: AdmissionQueue,
         abandoned: AbandonedCalls,
@@ -71,6 +73,7 @@ class ProgramLoader:
         self._lookups = lookups
         self._programs = programs
         self._call_index = call_index
+        self._aliases = aliases
         self._waiters = waiters
         self._admission_queue = admission_queue
         self._abandoned = abandoned
@@ -135,6 +138,7 @@ class ProgramLoader:
         self.loading[key] = requests
         lookups = islice((keys for _, _, keys in requests if keys), MAX_LOOKUPS_PER_READ)
         call_keys = [call_key for keys in lookups for call_key in keys]
+        call_keys += self._aliases.list_unknown_keys(key, requests[0][1])
         on_result = partial(self._finish_load, key, set(call_keys))
         read = PendingRead(*split_program_key(key), ReadProgram(key, call_keys), on_result)
         read.on_loss = partial(self._fail_load, key)
@@ -218,6 +222,8 @@ class ProgramLoader:
                     self._commits.get_moved_rows().programs[key] = LOST_ROW
                 program = self._serve_lost_program(peer, request, key, now)
                 continue
+            if submit is not None and not is_present:
+                self._restore_alias(key, submit, entries)
             program = program or (
                 self._programs.load(stored, now)
                 if stored
@@ -228,6 +234,13 @@ class ProgramLoader:
             if program.result_waiters:
                 self._programs.by_key[key] = program
             self._programs.forget_if_unused(program)
+
+    def _restore_alias(self, key: str, request: Submit, entries: dict[bytes, str]) -> None:
+        """A live program has registered the replies that a call can continue."""
+        alias_keys = tuple(self._aliases.list_unknown_keys(key, request))
+        idle_key = self._call_index.find_program(alias_keys, entries)
+        if idle_key and idle_key not in self._programs.live:
+            self._aliases.restore_idle_program(request, idle_key)
 
     def _serve_lost_program(
         self, peer: int, request: ProgramRequest, key: str, now: float

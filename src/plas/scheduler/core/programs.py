@@ -9,6 +9,7 @@ from plas.protocol.routing import (
     encode_forwarding_record,
     split_program_key,
 )
+from plas.scheduler.core.aliases import list_idle_digests
 from plas.scheduler.core.call_index import CallIndex
 from plas.scheduler.core.dormant_cache import DormantCache
 from plas.scheduler.core.waiters import Waiters
@@ -273,6 +274,7 @@ class Programs:
     def _make_dormant(self, program: Program, now: float) -> None:
         if program.is_live:
             self._pools.by_model[program.get_member().model].statistics.record_program_end(program)
+            self.call_index.add_calls(program, list_idle_digests(program))
         self.unload(program, now)
 
     def erase_deleted_calls(self, program: Program) -> None:
