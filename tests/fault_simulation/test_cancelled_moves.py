@@ -12,10 +12,12 @@ from plas.scheduler.pools.runnable_calls import RunnableCalls
 from plas.scheduler.resize import exports
 from plas.scheduler.resize.cancelled_moves import CancelledMoves
 from plas.scheduler.resize.imports import Importer
+from plas.scheduler.state.usage import UsageTotals
 from plas.store.interface import ProgramStatus
 from tests.fault_simulation.test_recovery_witnesses import interrupt_resize
 from tests.fault_simulation.test_resize_continuity import (
     interrupt_resize_at_its_sweep,
+    read_calls,
 )
 from tests.fault_simulation.test_stale_stores import (
     PROGRAM_IDS,
@@ -112,3 +114,14 @@ def test_target_drops_the_pages_of_a_program_that_its_source_has_lost(
         fleet.run_command(resize_fleet(fleet.config))
     for table in ("programs", "results", "archived_prompts"):
         assert count_rows(fleet, 1, table) == 0
+
+
+def test_removed_shard_bounds_the_work_that_its_host_has_not_reported(start_fleet, monkeypatch):
+    fleet = start_fleet(1, SeparateRolesFleet)
+    fleet.send_requests("PUT", "/calls/long?wait_s=0", tokens=100_000)
+    interrupt_resize(fleet, [0, 1], "_finish_resize")
+    monkeypatch.setattr(UsageTotals, "add_last_report", lambda *_: None)  # As if it were late.
+    fleet.send_requests("DELETE", "")
+    fleet.run_command(resize_fleet(fleet.config))
+    [usage] = read_calls(fleet, ["/v1/usage"])
+    assert usage["tenants"][0]["unreported_service_us"] > 0

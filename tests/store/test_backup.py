@@ -13,11 +13,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from plas.admin.backup.commands import back_up_store, restore_backup
+from plas.admin.backup.commands import _finish_backup, back_up_store, restore_backup
 from plas.admin.backup.directory import create_atomically
 from plas.admin.backup.sets import CELL_FILE
 from plas.client import CallRequest, Client, Simulation
-from plas.deploy.data_directory import CellBackup, lock_cluster, read_json
+from plas.deploy.data_directory import POSTGRES_SUBDIRECTORY, CellBackup, lock_cluster, read_json
 from plas.deploy.local import LocalCluster
 from plas.protocol.calls import DeleteProgram
 from plas.protocol.moves import ExportProgram, Move, PurgeProgram, Redirect
@@ -206,6 +206,17 @@ def test_backup_erases_a_prompt_that_a_backup_by_an_earlier_release_has_left(tmp
         )
     back_up_store(None, 0, None, tmp_path / "store-0", tmp_path / "backup")
     assert find_texts(tmp_path / "backup", ["live-0 step 1", "DELETED-TEXT"]) == ["live-0 step 1"]
+
+
+def test_restore_mark_follows_the_last_recovery_whatever_the_clock(tmp_path):
+    slot_map = replace(build_initial_map([CellEntry(1)]), version=10**15)
+    with create_atomically(tmp_path / "backup") as directory:
+        (directory / POSTGRES_SUBDIRECTORY).mkdir(parents=True)
+        (directory / POSTGRES_SUBDIRECTORY / "postgresql.auto.conf").touch()
+        _finish_backup(directory, slot_map)
+    restore_backup(tmp_path / "backup", tmp_path / "data")
+    settings = (tmp_path / "data" / POSTGRES_SUBDIRECTORY / "postgresql.auto.conf").read_text()
+    assert f"plas.restored_at_ms = '{10**15 + 1}'" in settings
 
 
 def test_backup_has_no_text_of_a_partly_trimmed_commit(tmp_path):

@@ -8,6 +8,7 @@ import msgspec
 import psutil
 import pytest
 
+from plas.deploy.member import backup as member_backup
 from plas.deploy.member import backup_source
 from plas.deploy.member.backup import copy_database
 from plas.deploy.member.context import MemberContext
@@ -86,6 +87,35 @@ async def test_backup_does_not_deadlock_with_a_migration(tmp_path: Path, monkeyp
             await asyncio.to_thread(migration.execute, "LOCK plas_cell_0.log")
             with pytest.raises(ConfigError, match=r"(?s)cannot back up cell 0.*timeout"):
                 await backup
+
+
+@pytest.mark.parametrize("table", ["log", "results"])
+async def test_backup_fails_unless_a_standby_has_lost_the_same_rows(tmp_path, monkeypatch, table):
+    with StoreServers(tmp_path, is_replicated=True) as servers:
+        store = create_store(servers.config, 0)
+        await open_and_acquire(store)
+        batch = build_batch(1, record=EMPTY_RECORD, results=[(1, b"result")])
+        await retry_until_available(lambda: store.commit([batch]))
+        await store.close()
+        primary, *standbys = await wait_for_redundancy(servers)
+        copy_rows = member_backup._copy_rows
+
+        def copy_all_but_one_row(source, copy):
+            """A scan of a zeroed page has the same effect."""
+            result = copy_rows(source, copy)
+            copy.execute(f"DELETE FROM {table}")
+            return result
+
+        with monkeypatch.context() as patches, pytest.raises(ConfigError, match="lacks 1 rows"):
+            patches.setattr(member_backup, "_copy_rows", copy_all_but_one_row)
+            await back_up(servers, primary, tmp_path / "damaged")
+        with connect_to(servers, primary, CLIENT_ROLE) as connection:
+            connection.execute(f"DELETE FROM plas_cell_0.{table}")
+        for standby in standbys:
+            with connect_to(servers, standby, CLIENT_ROLE) as connection:
+                query = f"SELECT FROM plas_cell_0.{table}"
+                await wait_until(lambda: not connection.execute(query).rowcount)  # noqa: B023
+        await back_up(servers, primary, tmp_path / "backup")
 
 
 async def test_uncompressed_record_stays_readable_for_schema_6(tmp_path: Path):

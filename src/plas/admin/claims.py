@@ -35,6 +35,8 @@ class Fit:
     """By cell, the moving slots of which its store lacks the part that it had."""
     discarded_counts: Counter[int] = field(default_factory=Counter)
     """By cell, the slots of which another store has a later copy."""
+    split_counts: Counter[int] = field(default_factory=Counter)
+    """By cell, the moving slots that an earlier move had spread over two shards of its store."""
 
 
 def find_latest_map(slot_maps: Mapping[int, SlotMap]) -> SlotMap:
@@ -67,6 +69,8 @@ def fit_slot_map(slot_maps: Mapping[int, SlotMap], base: SlotMap, heirs: Sequenc
                     fit.cancelled_counts[cell] += end - start
             for cell in claims.keys() - {source[0], target[0]}:
                 fit.discarded_counts[cell] += end - start
+            if source != target and _is_split(claims.get(source[0]), (source, target)):
+                fit.split_counts[source[0]] += end - start
             if source != target and (resize := slot_maps[winner].resize):
                 resizes.append(resize)
         else:
@@ -123,6 +127,11 @@ def _choose_owners(
     shards = [shard for shard in claims.get(source[0], ()) if shard[0] == source[0]]
     # A backup can have the slot in another shard of its cell.
     return owners if source in shards else (next(iter(shards), target), target)
+
+
+def _is_split(claim: Owners | None, owners: Owners) -> bool:
+    """Return whether `claim` has programs in a further shard of the source's cell."""
+    return any(shard[0] == owners[0][0] and shard not in owners for shard in claim or ())
 
 
 def _has_recorded_resize(slot_map: SlotMap | None, moving_map: SlotMap) -> bool:

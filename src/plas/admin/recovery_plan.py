@@ -87,6 +87,13 @@ def plan_recovery(config: ClusterConfig, evidence: Evidence, now_ms: int) -> Rec
     for cell, count in fit.cancelled_counts.items():
         text = f"cell {cell} lacks its part of {_format_share(count, base)}, which were moving"
         plan.findings.append((Loss.ANY, f"{text}; those programs are lost"))
+    for cell, count in fit.split_counts.items():
+        text = (
+            f"cell {cell} has {_format_share(count, base)} in two shards, of which a later move "
+            "reads only one; the other's programs are lost, unless the move's target is also "
+            "restored or given up"
+        )
+        plan.findings.append((Loss.ANY, text))
     for cell, count in fit.discarded_counts.items():
         text = f"cell {cell} discards its older copy of {_format_share(count, base)}"
         plan.findings.append((Loss.RESTORE if states[cell].is_restored() else Loss.ANY, text))

@@ -43,6 +43,8 @@ from plas.store.sqlite.server import DATABASE_FILE_NAME
 
 MAX_COPY_COUNT = 3
 FLEET_VERSION_FILE = "fleet-version.json"
+MAP_VERSION_FILE = "map-version.json"
+"""No store of the backup has a later recovery version."""
 
 logger = logging.getLogger(__name__)
 
@@ -88,6 +90,7 @@ def back_up_cluster(data_dir: Path, backup_dir: Path) -> None:
 
 def _finish_backup(directory: Path, slot_map: SlotMap | None) -> None:
     write_json(directory / FLEET_VERSION_FILE, slot_map.fleet_version if slot_map else 0)
+    write_json(directory / MAP_VERSION_FILE, slot_map.version if slot_map else 0)
     write_manifest(directory)
 
 
@@ -104,7 +107,10 @@ def restore_backup(backup_dir: Path, data_dir: Path, replaces_original: bool = F
                 f"{backup_dir} has fleet version {version}, but this release supports versions up "
                 f"to {PROTOCOL_VERSION}; restore it with the release that has written it"
             )
-        for name in (CELL_FILE, FLEET_VERSION_FILE):
+        restored_at_ms = round(1000 * time.time())
+        if (path := directory / MAP_VERSION_FILE).exists():  # The clock can be behind a recovery.
+            restored_at_ms = max(restored_at_ms, read_json(path, int) + 1)
+        for name in (CELL_FILE, FLEET_VERSION_FILE, MAP_VERSION_FILE):
             (directory / name).unlink(missing_ok=True)
         if (directory / IDENTITY_FILE).exists():
             identity = read_json(directory / IDENTITY_FILE, Identity)
@@ -113,7 +119,6 @@ def restore_backup(backup_dir: Path, data_dir: Path, replaces_original: bool = F
             write_json(directory / IDENTITY_FILE, identity)
             if not replaces_original:
                 _assign_fleet_id(identity, directory)
-        restored_at_ms = round(1000 * time.time())
         for store_dir in (directory, *sorted(directory.glob("store-*"))):
             _mark_restored(store_dir, restored_at_ms)
 

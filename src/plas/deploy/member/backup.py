@@ -10,6 +10,7 @@ import socket
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -18,7 +19,13 @@ from psycopg.rows import dict_row
 from psycopg.types.json import Jsonb
 
 from plas.deploy.data_directory import POSTGRES_SUBDIRECTORY, CellBackup
-from plas.deploy.member.backup_source import build_source_url, confirm_primary, run_while_primary
+from plas.deploy.member.backup_check import FIRST_PROMPT_KEY_VERSION, check_copy
+from plas.deploy.member.backup_source import (
+    build_source_url,
+    build_standby_urls,
+    confirm_primary,
+    run_while_primary,
+)
 from plas.deploy.member.context import MemberContext, wait_until
 from plas.deploy.member.database import Database
 from plas.deploy.member.processes import run_process
@@ -40,7 +47,6 @@ _ARCHIVE_QUERY = f"""
 SELECT archived_prompts.* FROM archived_prompts NATURAL LEFT JOIN programs
 WHERE ({_IS_TOMBSTONE}) IS NOT TRUE
 """
-FIRST_PROMPT_KEY_VERSION = 13
 DUMP_LOCK_TIMEOUT_MS = 10_000
 """A migration can block `pg_dump` while it waits for the session that waits for `pg_dump`.
 PostgreSQL cannot detect that deadlock."""
@@ -79,7 +85,11 @@ async def copy_database(context: MemberContext, member_dir: Path) -> CellBackup:
         pool = PrimaryPool(url, "plas_backup", context.get_password(CLIENT_ROLE))
         try:
             index = await confirm_primary(pool)
-            copy = _copy_snapshot(context, build_source_url(pool, index), copy_url, member_dir)
+            source_url, standby_urls = (
+                build_source_url(pool, index),
+                build_standby_urls(pool, index),
+            )
+            copy = _copy_snapshot(context, source_url, standby_urls, copy_url, member_dir)
             backup = await run_while_primary(pool, index, copy)
         except (psycopg.Error, StorePermanentError, StoreUnavailableError) as error:
             raise ConfigError(f"cannot back up cell {context.cell}: {error}") from error
@@ -93,7 +103,11 @@ async def copy_database(context: MemberContext, member_dir: Path) -> CellBackup:
 
 
 async def _copy_snapshot(
-    context: MemberContext, source_url: str, copy_url: str, member_dir: Path
+    context: MemberContext,
+    source_url: str,
+    standby_urls: list[str],
+    copy_url: str,
+    member_dir: Path,
 ) -> CellBackup:
     password = context.get_password(CLIENT_ROLE)
     options = f"--search_path={get_schema_name(context.cell)}"
@@ -104,7 +118,10 @@ async def _copy_snapshot(
         snapshot = await _call_in_thread(source, lambda: _export_snapshot(source))
         await _call_in_thread(source, lambda: _check_source(context, source, member_dir))
         await _copy_other_tables(context, source_url, copy_url, snapshot)
-        return await _call_in_thread(source, lambda: _copy_rows(source, copy))
+        backup = await _call_in_thread(source, lambda: _copy_rows(source, copy))
+        check = partial(check_copy, copy, standby_urls, password=password, options=options)
+        await _call_in_thread(copy, check)
+        return backup
 
 
 async def _call_in_thread(source: psycopg.Connection[Any], function: Callable[[], T]) -> T:

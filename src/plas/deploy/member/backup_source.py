@@ -44,6 +44,11 @@ def build_source_url(pool: PrimaryPool, index: int) -> str:
     return f"{pool.host_urls[index]}&{urlencode(parameters)}"
 
 
+def build_standby_urls(pool: PrimaryPool, primary_index: int) -> list[str]:
+    urls = (url for index, url in enumerate(pool.host_urls) if index != primary_index)
+    return [f"{url}&{urlencode(LIBPQ_TIMEOUTS)}" for url in urls]
+
+
 async def run_while_primary(pool: PrimaryPool, index: int, copy: Coroutine[Any, Any, T]) -> T:
     """Cancel `copy` once the host `index` has not answered as the primary for a long time.
 
