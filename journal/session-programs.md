@@ -75,3 +75,10 @@ keys of every store, and adds the missing records to the held stores before it r
 
 The first remedy was a permanent flag in the slot map, after which no request guessed. It kept new calls single, but retries without the header still
 ran twice, and every later request of such a program needed two cells.
+
+## Sessions and programs share their names
+
+A session's first program has the session's ID, which the gateway returns as `X-Program-Id` for use in later requests. A request that
+echoes it is byte for byte that of an unrelated client of the tenant with the same name, so no rule can tell the two apart. Separate
+namespaces would need another ID for that program. Clients that follow the manual of 0.5.0 read, finish and delete it under the session's
+ID, and a deletion would then miss its text. The other order is separable, and is separated: a session does not join an explicit program.
