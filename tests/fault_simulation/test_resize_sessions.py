@@ -125,7 +125,10 @@ def test_repeat_of_a_follow_up_needs_no_deleted_parent(start_fleet, monkeypatch)
         assert session.send(request).body == first.body
 
 
-def test_source_does_not_admit_a_call_id_that_it_has_reported_as_absent(start_fleet, monkeypatch):
+@pytest.mark.parametrize("fields", [{}, {"prompt_cache_key": "other"}, {"model": "other"}])
+def test_source_does_not_admit_a_call_id_that_it_has_reported_as_absent(
+    start_fleet, monkeypatch, fields
+):
     fleet = start_fleet()
     sessions = create_sessions(fleet)
     for session in sessions:
@@ -135,10 +138,12 @@ def test_source_does_not_admit_a_call_id_that_it_has_reported_as_absent(start_fl
     keep_programs_in_source(fleet, monkeypatch, program_ids)
     for session, program_id in zip(sessions, program_ids, strict=True):
         request = session.build_request(is_subagent=True)
-        body = request.body | {"simulation": 1, "prompt_cache_key": "other"}
+        body = request.body | fields | {"simulation": 1}
         invalid = Request("POST", request.path, request.headers, body)
         assert fleet.run_command(session.client.fetch(invalid)).status == 400  # After a lookup.
         first = session.send(request)
+        has_moved = fleet.read_slot_map(0).locate_program("t", program_id)[0] == 1
+        assert (first.headers["x-program-id"] != program_id) == has_moved
         fleet.send_requests("POST", "/finish", [program_id])
         session.start_turn()
         assert session.send(request).body == first.body

@@ -2,6 +2,7 @@
 
 import asyncio
 import signal
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -12,11 +13,15 @@ from plas.deploy.member import backup as member_backup
 from plas.deploy.member import backup_source
 from plas.deploy.member.backup import copy_database
 from plas.deploy.member.context import MemberContext
+from plas.protocol.calls import DeleteProgram
+from plas.protocol.moves import Redirect
 from plas.runtime.config import ConfigError
 from plas.scheduler.state.records import CommitRecord
 from plas.store.connect import create_store
 from plas.store.postgres.replication import CLIENT_ROLE
+from tests.scheduler.shard_harness import Harness
 from tests.store.members import connect_to, pause_replication, wait_for_redundancy
+from tests.store.memory_store import MemoryStore
 from tests.store.servers import WAIT_TIMEOUT_S, StoreServers, wait_until
 from tests.store.writer import EMPTY_RECORD, build_batch, open_and_acquire, retry_until_available
 
@@ -131,3 +136,33 @@ async def test_uncompressed_record_stays_readable_for_schema_6(tmp_path: Path):
         await back_up(servers, primary, tmp_path / "backup")
     paths = (tmp_path / "backup").glob("member/postgres/base/*/*")
     assert any(record in path.read_bytes() for path in paths)
+
+
+async def test_backup_keeps_the_prompt_of_a_call_that_is_exported_in_its_commit(
+    tmp_path: Path, monkeypatch
+):
+    batches, commit = [], MemoryStore.commit
+    monkeypatch.setattr(
+        MemoryStore, "commit", lambda self, items: batches.extend(items) or commit(self, items)
+    )
+    harness, kept, erased = Harness(), b"prompt of the export", b"prompt of the deletion"
+    with monkeypatch.context() as patch:
+        patch.setattr(harness, "commit", lambda: None)
+        harness.submit("c0", content=kept)
+        [program] = harness.shard.programs.live.values()
+        harness.shard.lifecycle.hand_over_program(program, partial(Redirect, map_version=1), 0.0)
+        harness.program_id = "deleted"
+        harness.submit("c0", content=erased)
+        harness.send(DeleteProgram)
+    harness.commit()
+    harness.database.close()
+    with StoreServers(tmp_path, is_replicated=True) as servers:
+        store = create_store(servers.config, 0)
+        await open_and_acquire(store)
+        for batch in batches:
+            await retry_until_available(partial(store.commit, [batch]))
+        await store.close()
+        primary, *_ = await wait_for_redundancy(servers)
+        await back_up(servers, primary, tmp_path / "backup")
+    paths = (tmp_path / "backup").glob("member/postgres/base/*/*")
+    assert any(kept + bytes(len(erased)) in path.read_bytes() for path in paths)
