@@ -146,13 +146,16 @@ async def test_backup_keeps_the_prompt_of_a_call_that_is_exported_in_its_commit(
         MemoryStore, "commit", lambda self, items: batches.extend(items) or commit(self, items)
     )
     harness, kept, erased = Harness(), b"prompt of the export", b"prompt of the deletion"
+    for harness.program_id in ("deleted", "exported"):
+        harness.submit("c0")
+        harness.complete_all()
     with monkeypatch.context() as patch:
         patch.setattr(harness, "commit", lambda: None)
-        harness.submit("c0", content=kept)
-        [program] = harness.shard.programs.live.values()
+        harness.submit("c1", content=kept)
+        program = harness.shard.programs.live["t\x1fexported"]
         harness.shard.lifecycle.hand_over_program(program, partial(Redirect, map_version=1), 0.0)
         harness.program_id = "deleted"
-        harness.submit("c0", content=erased)
+        harness.submit("c1", content=erased)
         harness.send(DeleteProgram)
     harness.commit()
     harness.database.close()
