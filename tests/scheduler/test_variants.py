@@ -8,6 +8,7 @@ from plas.protocol.engines import (
     Dispatch,
     EngineFailed,
 )
+from plas.scheduler.pools.variants import LISTING_DELAY_S
 
 UNLISTED = {"outcome": "failed", "reason": UNLISTED_VARIANT_CAUSE, "variant": "sql"}
 
@@ -83,3 +84,18 @@ def test_overflow_waits_for_the_larger_engine_of_its_variant_to_restart(adapter_
     host = harness.add_host(context_tokens=48_000, variants=("sql",))
     harness.advance(1, harness.host, adapter_host, host)
     assert host.complete_next().variant == "sql"
+
+
+@pytest.mark.parametrize("is_loaded", [True, False])
+def test_first_call_under_a_name_waits_for_the_listings_of_all_servers(adapter_host, is_loaded):
+    harness = adapter_host.harness
+    harness.advance(LISTING_DELAY_S, harness.host, adapter_host)
+    harness.submit("c0", model_name="new")
+    harness.advance(1, harness.host, adapter_host)
+    assert not harness.complete_all()
+    harness.add_host(variants=("new",) * is_loaded)
+    harness.advance(LISTING_DELAY_S, *harness.hosts.values())
+    assert len(harness.complete_all()) == 1
+    harness.submit("c1", model_name="new")
+    assert len(harness.complete_all()) == 1
+    assert [harness.get_call(f"c{index}").model == "new" for index in range(2)] == [is_loaded] * 2

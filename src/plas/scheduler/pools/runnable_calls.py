@@ -78,6 +78,8 @@ class RunnableCalls:
 
     def enqueue_call(self, call: OpenCall, now: float) -> None:
         member = call.member
+        if call.record.model_name in self._engines.variants:
+            call.record.variant = call.record.model_name
         has_needs = call.record.variant or call.min_context_tokens
         if self._is_suspended(call, now) or (
             has_needs and self._is_awaiting_engine(call, self._engines.is_context_absent, now)
@@ -187,4 +189,8 @@ class RunnableCalls:
 
     def _is_suspended(self, call: OpenCall, now: float) -> bool:
         is_deferred = call.program in self._deferral_ticks and not self._is_overdue(call, now)
-        return is_deferred or call.awaits_prompt or now < call.retry_at
+        if is_deferred or call.awaits_prompt or now < call.retry_at:
+            return True
+        # Otherwise a server that lacks a new adapter would answer with its base model.
+        name, variants = call.record.model_name, self._engines.variants
+        return name not in ("", call.member.model) and variants.can_be_new(name, now)

@@ -18,6 +18,8 @@ outlast the delay of the balancer's summary."""
 DEPARTURE_WINDOW_S = 10.0
 """Wall seconds after an engine has left in which a name can disappear for that reason. The shard
 and the balancer notice a loss at different times."""
+LISTING_DELAY_S = 3.0
+"""Wall seconds until the shard knows an adapter that any server has loaded."""
 MAX_NAME_COUNT = 4096
 MAX_LOGGED_NAME_COUNT = 128
 """Each commit repeats the latest names. Beyond these limits, only the listed ones are known."""
@@ -35,6 +37,9 @@ class PoolVariants:
         self._deadlines |= dict.fromkeys(record.unloaded_variants, now)
         self.engine_left_at = -math.inf
         """When the fleet last lost an engine, or the shard one that lists a variant."""
+        self._first_use_times: dict[str, float] = {}
+        """By each other name under which a call has reached the model."""
+        self._created_at = now
         self._time_scale = time_scale
 
     def __contains__(self, name: object) -> bool:
@@ -50,6 +55,19 @@ class PoolVariants:
     def is_absent(self, name: str, now: float) -> bool:
         """Return whether a call for the variant `name` must wait until the shard has its engine."""
         return name not in self.local_names and self.is_expected(name, now)
+
+    def can_be_new(self, name: str, now: float) -> bool:
+        """Return whether a server can have loaded `name` so recently that no listing shows it.
+
+        The first names after a takeover count as old, or every call under an alias would wait.
+        """
+        if name in self:
+            return False
+        self._first_use_times[name] = used_at = self._first_use_times.pop(name, now)
+        if len(self._first_use_times) > MAX_NAME_COUNT:
+            del self._first_use_times[next(iter(self._first_use_times))]
+        delay_s = LISTING_DELAY_S * self._time_scale
+        return bool(self) and self._created_at + delay_s <= used_at > now - delay_s
 
     def add_name(self, name: str, now: float) -> None:
         """A host knows of `name`, which a listing can be about to show."""
