@@ -4,8 +4,9 @@ from contextlib import closing
 
 import pytest
 
-from plas.engine.adapter.client import RequestAbortedError, ServerError
+from plas.engine.adapter.client import OutputError, RequestAbortedError, ServerError
 from plas.engine.adapter.enrolment import MAX_ABORTED_REQUEST_COUNT
+from plas.protocol.engines import Finished
 from tests.engine.virtual_server import VirtualServer
 
 UNAVAILABLE = ServerError("HTTP 503", 503)
@@ -47,3 +48,11 @@ def test_rejections_during_a_pause_keep_the_slots(server):
     server.answer_request(0, RequestAbortedError())
     server.answer_request(1, UNAVAILABLE)
     assert server.engine.requests.slots.count == server.info.max_num_seqs
+
+
+@pytest.mark.parametrize(("error", "expected"), [(OutputError("a"), 500), (ServerError("a"), None)])
+def test_error_event_is_an_answer_of_the_server_unlike_a_reset(server, error, expected):
+    server.dispatch_call(0)
+    server.answer_request(0, error)
+    [result] = (report for report in server.engine.reports if isinstance(report, Finished))
+    assert (result.outcome, result.error_status) == ("errored", expected)

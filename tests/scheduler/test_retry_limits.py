@@ -1,5 +1,7 @@
 """Every kind of failure that a call can cause has a limit, which spares the calls beside it."""
 
+import math
+
 import pytest
 
 from plas.protocol import calls
@@ -12,6 +14,7 @@ from plas.scheduler.state.retries import (
     MAX_LOSS_COUNT,
     MIN_ERROR_COUNT,
     MIN_REJECTION_COUNT,
+    OUTAGE_CALL_COUNT,
     REJECTION_TIMEOUT_S,
     STRICT_ISOLATION_LOSS_COUNT,
 )
@@ -190,10 +193,24 @@ def test_call_survives_a_burst_of_server_errors(harness, status, burst_s):
     assert harness.get_call("c0").status == "completed"
 
 
-def test_calls_survive_minutes_in_which_every_call_gets_an_error(harness):
-    submit_calls(harness)
-    run_with_errors(harness, 280, lambda _, elapsed_s: elapsed_s < 240)
-    assert {status for status, _ in list_results(harness)} == {"completed"}
+@pytest.mark.parametrize(
+    ("call_count", "outage_s", "expected"),
+    [
+        (2, 85, ("completed", 9)),
+        (2, math.inf, ("failed", 9)),
+        (OUTAGE_CALL_COUNT, 240, ("completed", 14)),
+        (OUTAGE_CALL_COUNT, math.inf, ("failed", MAX_ERROR_COUNT)),
+    ],
+)
+def test_calls_outlast_a_longer_outage_if_more_of_them_fail(
+    harness, call_count, outage_s, expected
+):
+    program_ids = [f"p{index}" for index in range(call_count)]
+    for harness.program_id in program_ids:
+        harness.submit("c0")
+    run_with_errors(harness, 400, lambda _, elapsed_s: elapsed_s < outage_s)
+    results = [harness.get_call("c0") for harness.program_id in program_ids]
+    assert {(call.status, call.attempt_count) for call in results} == {expected}
 
 
 def test_call_survives_errors_from_which_other_calls_recover(harness):
@@ -215,9 +232,3 @@ def test_error_that_only_one_call_always_gets_is_its_answer(harness, status, att
     submit_calls(harness)
     run_with_errors(harness, 120, lambda item, _: item.program_id == "fatal", status)
     assert list_results(harness) == [("completed", 1), ("failed", attempt_count), ("completed", 1)]
-
-
-def test_calls_that_each_cause_their_own_errors_become_final(harness):
-    submit_calls(harness)
-    run_with_errors(harness, 400, lambda *_: True)
-    assert set(list_results(harness)) == {("failed", MAX_ERROR_COUNT)}

@@ -95,6 +95,10 @@ class ResponseTooLargeError(ServerError):
         super().__init__(f"a response or event exceeds {MAX_BUFFER_BYTES} bytes")
 
 
+class OutputError(ServerError):
+    """The server itself reports an error within a response with status 200."""
+
+
 class RequestAbortedError(ServerError):
     """The server has ended the request on purpose, as vLLM does when it pauses for new weights."""
 
@@ -157,7 +161,7 @@ class _ResponseParser(_Buffer):
             status = (
                 code if type(code) is int and 400 <= code < 600 and not self._has_output else None
             )
-            raise ServerError(f"error event: {_get_error_message(chunk.error)}", status)
+            raise OutputError(f"error event: {_get_error_message(chunk.error)}", status)
         if self._is_text_completion:
             chunk.convert_text_to_deltas()
         for choice in chunk.choices or ():
@@ -165,7 +169,7 @@ class _ResponseParser(_Buffer):
                 if choice.finish_reason == "abort":
                     raise RequestAbortedError
                 if choice.finish_reason == "error":
-                    raise ServerError("finish_reason is 'error'")
+                    raise OutputError("finish_reason is 'error'")
                 self.is_finished = True
             if not self._has_output and choice.delta is not None:
                 self._has_output = any(msgspec.structs.astuple(choice.delta))

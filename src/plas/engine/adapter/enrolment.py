@@ -15,6 +15,7 @@ import msgspec
 from plas.engine.adapter.chunks import Chunk
 from plas.engine.adapter.client import (
     MAX_BUFFER_BYTES,
+    OutputError,
     RequestAbortedError,
     ResponseTooLargeError,
     ServerClient,
@@ -516,9 +517,8 @@ class Enrolment:
                 outcome: Outcome = "errored" if is_healthy else "interrupted"
                 if (is_full and not is_rejection) or (not is_healthy and not has_run):
                     outcome = "aborted"
-                self._end_attempt(
-                    attempt_id, outcome, f"{SERVER_FAILURE_PREFIX}{error}", error.status
-                )
+                status = error.status or (500 if isinstance(error, OutputError) else None)
+                self._end_attempt(attempt_id, outcome, f"{SERVER_FAILURE_PREFIX}{error}", status)
                 return
             await asyncio.sleep(BUSY_RETRY_INTERVAL_S)
         self._busy_counts[attempt_id] += 1

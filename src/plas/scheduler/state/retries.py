@@ -15,8 +15,11 @@ IMMEDIATE_RETRY_COUNT = 2
 MAX_RETRY_DELAY_S = 30.0
 """Later retries wait for 2 s, and then twice as long each time."""
 UNANSWERED_STATUSES = (None, 502, 504)
-UNANSWERED_TIMEOUT_S = 90.0
-"""A reset, a timeout or a proxy's error is no answer, and must also recur for this long."""
+AMBIGUOUS_ERROR_TIMEOUT_S = 90.0
+"""A reset, a timeout or a proxy's error must also recur for this long, as must an error while other
+calls fail too and none completes."""
+OUTAGE_CALL_COUNT = 8
+"""If this many calls fail and none completes, the fleet is the cause."""
 MIN_REJECTION_COUNT = 5
 REJECTION_TIMEOUT_S = 90.0
 """A call fails once servers that accept other requests have answered it with 429 or 503 this many
@@ -36,14 +39,15 @@ MAX_LOSS_COUNT = 16
 class PoolOutcomes(msgspec.Struct):
     """What the other calls of a model show about the cause of one call's failures."""
 
-    completed_at: float = 0.0
+    completion_count: int = 0
+    failing_call_count: int = 0
+    """The calls that have had an error since the latest completion, and are still retried."""
     rejection_recovered_at: float = 0.0
     error_recovered_at: float = 0.0
-    """When a call has last completed: at all, after a 429 or 503, and after another error."""
-    error_count: int = 0
+    """When a call has last completed after a 429 or 503, and after another error."""
 
     def record_completion(self, call: OpenCall, report: Finished, now: float) -> None:
-        self.completed_at = now
+        self.completion_count, self.failing_call_count = self.completion_count + 1, 0
         if report.was_rejected or call.rejection_count:
             self.rejection_recovered_at = now
         if call.error_count:
@@ -88,16 +92,19 @@ def record_failure(call: OpenCall, report: Finished, pool: PoolOutcomes, now: fl
 
 def _record_error(call: OpenCall, status: int | None, pool: PoolOutcomes, now: float) -> bool:
     """Set `call.retry_at`, and return whether the fleet can still be the cause of the errors."""
-    has_other_errors = pool.error_count > call.pool_error_count
-    is_outage = has_other_errors and pool.completed_at <= call.first_errored_at
+    if not call.error_count or call.pool_completion_count != pool.completion_count:
+        call.pool_completion_count = pool.completion_count
+        pool.failing_call_count += 1
+    is_outage = pool.failing_call_count >= OUTAGE_CALL_COUNT
     if not call.error_count or is_outage or pool.error_recovered_at > call.first_errored_at:
         call.repeated_error_count, call.first_errored_at = 0, now
     call.error_count += 1
     call.repeated_error_count += 1
-    call.pool_error_count = pool.error_count = pool.error_count + 1
     if call.error_count > IMMEDIATE_RETRY_COUNT:
         call.retry_at = now + min(1 << call.error_count - IMMEDIATE_RETRY_COUNT, MAX_RETRY_DELAY_S)
-    timeout_s = UNANSWERED_TIMEOUT_S if status in UNANSWERED_STATUSES else 0.0
-    has_timed_out = now - call.first_errored_at >= timeout_s
+    is_ambiguous = status in UNANSWERED_STATUSES or pool.failing_call_count > 1
+    has_timed_out = now - call.first_errored_at >= is_ambiguous * AMBIGUOUS_ERROR_TIMEOUT_S
     is_answer = has_timed_out and call.repeated_error_count >= MIN_ERROR_COUNT
-    return not is_answer and call.error_count < MAX_ERROR_COUNT
+    can_retry = not is_answer and call.error_count < MAX_ERROR_COUNT
+    pool.failing_call_count -= not can_retry
+    return can_retry
