@@ -9,6 +9,7 @@ from pathlib import Path
 DIRECTORY = Path(__file__).parent
 COMMAND = "python -m tests.formats"
 GATES = {
+    "protocol.Error.01|'internal_error'": "protocol/slots.py",
     "gateway.ResponseId.09": "gateway/compatible/sender.py",
     "protocol.Error.01|'root_outdated'": "scheduler/core/call_index.py",
 }
@@ -16,6 +17,9 @@ GATES = {
 withholds it until finalization. A struct's key covers its fields. For a removal, that file is the
 one whose gate has ended the use in the previous version."""
 DROPPABLE_FIELDS = {
+    "protocol.ShardLoad.failures": "without it, the status omits contained failures",
+    "protocol.Ping.09": "without it, the status omits contained failures",
+    "protocol.FailureSummary": "without it, the status omits contained failures",
     "protocol.AttachedEngine.08": "without it, the server counts as one with the longest context",
     "protocol.Dispatch.24": "a host that lacks it does not check the model",
     "protocol.Progress.13": "without it, a cancelled stream's prompt is estimated",

@@ -29,6 +29,7 @@ _STATUSES = {
     "unknown_dependency": 422,
     "program_rejected": 429,
     "data_lost": 500,
+    "internal_error": 500,
     "shard_at_capacity": 503,
     "connection_replaced": 503,
     "outcome_unknown": 503,

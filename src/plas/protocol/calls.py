@@ -57,6 +57,7 @@ ErrorCode = Literal[
     "too_many_pending_calls",
     "scheduler_overloaded",
     "shard_at_capacity",  # Too many programs have an open call. The client retries.
+    "internal_error",  # The request has stopped the shard twice, and is refused.
     "root_outdated",  # The shard's fleet version exceeds `Submit.root_version`.
 ]
 

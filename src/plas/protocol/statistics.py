@@ -106,6 +106,15 @@ class StoreStatus(msgspec.Struct, gc=False):
     """Members of the replicated store that could not take part in a failover now."""
 
 
+class FailureSummary(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """The exceptions that one process has contained in one kind of unit since its start."""
+
+    unit: str
+    count: int
+    last_cause: str
+    """The exception's type and source line. Its message is omitted, since it can quote a prompt."""
+
+
 class EngineStats(msgspec.Struct, array_like=True, gc=False):
     spec: EngineSpec
     status: EngineStatus | None
@@ -325,6 +334,8 @@ class ShardLoad(msgspec.Struct, gc=False):
     """By role, the cell's configured schedulers and gateways that have stopped."""
     tiers: dict[TierKind, TierTotals] = {}
     """Of the serving engines."""
+    failures: dict[str, list[FailureSummary]] = {}
+    """By node: the owner and its peers."""
 
 
 class ShardActivity(msgspec.Struct, gc=False):

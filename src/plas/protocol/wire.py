@@ -10,7 +10,7 @@ from plas.protocol.calls import AnyReply, ProgramRequest
 from plas.protocol.frames import CommandFrame, Hello, ReportFrame
 from plas.protocol.moves import ResizeRequest
 from plas.protocol.slots import SlotMap
-from plas.protocol.statistics import GetStats
+from plas.protocol.statistics import FailureSummary, GetStats
 from plas.protocol.usage import GetUsage, GetUsageHistory, MergeUsage
 
 PeerRole = Literal["gateway", "engine_host", "remote", "scheduler"]
@@ -79,6 +79,7 @@ class Ping(Message):
     """Equal for gateways that share all their ports. Empty for a node that shares none."""
     is_gateway: bool = False
     """Commands and starting schedulers have the role `remote` too, but serve no client."""
+    failures: list[FailureSummary] = []
 
 
 class WatchConnection(Message):
