@@ -10,6 +10,7 @@ from plas.protocol import calls
 from plas.protocol.engines import Dispatch, EngineFailed
 from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.settings import Limits, TenantSettings
+from plas.protocol.tiers import NO_TIERS, TierEstimate
 from tests.scheduler.shard_harness import Harness, build_finished
 
 LARGE, SMALL = ModelEntry("large", ("agent",), False), ModelEntry("small", ("haiku",), False)
@@ -256,11 +257,17 @@ def test_call_without_a_name_is_rejected_if_its_retired_model_has_no_successor(h
     assert harness.call("next", "").code == "model_not_found"
 
 
+@pytest.mark.parametrize("tiers", [NO_TIERS, TierEstimate(has_local_tier=True)])
 @pytest.mark.parametrize("is_takeover", [False, True])
-def test_server_that_restarts_with_another_model_gets_only_calls_of_that_one(harness, is_takeover):
+def test_server_that_restarts_with_another_model_gets_only_calls_of_that_one(
+    harness, is_takeover, tiers
+):
+    """Servers with a tier get their calls by deadline placement."""
+    harness.host.spec = replace(harness.host.spec, is_server=True, can_preempt=False, tiers=tiers)
+    harness.host.attach()
     harness.call("c0", "large")
     [dispatch] = harness.host.take_commands(Dispatch)
-    remaining = harness.add_host(model="large")
+    remaining = harness.add_host(model="large", is_server=True, can_preempt=False, tiers=tiers)
     if is_takeover:
         harness.fail_over()
         remaining.attach()
