@@ -31,6 +31,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [shard-assignment](shard-assignment.md): the hold-down of a slow scheduler, ties between schedulers, and the cost of statistics.
 - [shard-records](shard-records.md): what a shard remembers of abandoned calls, prompt text and usage.
 - [call-index](call-index.md): one way to find an inferred program's call again.
+- [canonical-call-keys](canonical-call-keys.md): one call per ID in any JSON encoding, also across an upgrade.
 - [call-ownership](call-ownership.md): which shard can admit a call ID during a resize.
 - [late-changes](late-changes.md): changes that arrive after their resubmission.
 - [one-client](one-client.md): limits on what one client can cost the others.

@@ -203,3 +203,14 @@ def test_idle_program_is_continued_after_a_takeover_but_not_for_ever(build_harne
         harness.restart()
         program_ids.append(continue_reply(harness, f"c{index}"))
     assert program_ids == ["root~plas-first"] * RESTORED_REPLY_COUNT + [f"root~plas-c{index}"]
+
+
+def test_branch_continues_an_old_reply_of_an_idle_program_that_the_owner_remembers(build_harness):
+    harness = build_harness(idle_timeout_s=5)
+    submit(harness, "root~plas-first", "first")
+    harness.host.complete_next()
+    for index in range(RESTORED_REPLY_COUNT):
+        submit(harness, "root~plas-first", f"c{index}")
+        harness.host.complete_next(text=f"reply {index}")
+    harness.advance(6, harness.host)
+    assert continue_reply(harness, "branch") == "root~plas-first"

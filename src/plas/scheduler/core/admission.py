@@ -8,7 +8,7 @@ from plas.protocol.settings import Limits
 from plas.protocol.statistics import BATCH_REASON, is_quota
 from plas.scheduler.core import model_selection, submission
 from plas.scheduler.core.admission_queue import AdmissionQueue
-from plas.scheduler.core.aliases import Aliases, AliasTarget, list_aliases
+from plas.scheduler.core.aliases import Aliases, AliasTarget
 from plas.scheduler.core.diversions import Diversions
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.programs import Programs
@@ -117,7 +117,7 @@ class Admission:
             raise error
         if self._guard and not self._guard.may_admit(program.key, request):
             raise RequestError("program_finished", "a resize has moved this call ID to its target")
-        if _quotes_old_reply(program, request):
+        if self._aliases.is_outdated(program, request):
             raise RequestError("program_finished", "the call continues no recent reply")
         pool = model_selection.select_pool(self._pools, program, request)
         if not program.record.call_count:
@@ -288,13 +288,6 @@ class Admission:
         ):
             program.get_member(parent.model).awaits_tool_results = False
             call.member.awaits_tool_results = True
-
-
-def _quotes_old_reply(program: Program, request: Submit) -> bool:
-    """A row of the call index never changes, so an example could join its program for ever."""
-    if not request.ignores_idle_program or request.is_session_alias or program.is_live:
-        return False
-    return bool(program.record.call_count) and request.alias not in list_aliases(program)
 
 
 def _can_join(program: Program, request: Submit, other_key: str) -> bool:

@@ -30,6 +30,8 @@ class AliasTarget(msgspec.Struct, gc=False):
     """By model, the engine that probably caches the context, which a successor inherits."""
     expects_calls: bool
     continuation_count: int = 0
+    is_stored: bool = False
+    """It is from the call index, whose row does not count continuations."""
 
 
 def list_aliases(program: Program) -> list[bytes]:
@@ -105,7 +107,20 @@ class Aliases:
 
     def restore_idle_program(self, request: Submit, program_key: str) -> None:
         """Register the program that the call index has for the alias of `request`."""
-        self._add_target(request.tenant, request.alias, AliasTarget(program_key, {}, True))
+        target = AliasTarget(program_key, {}, expects_calls=True, is_stored=True)
+        self._add_target(request.tenant, request.alias, target)
+
+    def is_outdated(self, program: Program, request: Submit) -> bool:
+        """Return whether only a row for an old reply has led `request` to the idle `program`.
+
+        A row never changes, so a few-shot example could otherwise join its program for ever.
+        """
+        if not request.ignores_idle_program or program.is_live:
+            return False
+        target = self.find(request.tenant, request.alias)
+        if not (target and target.is_stored and target.program_key == program.key):
+            return False
+        return request.alias not in list_aliases(program)
 
     def find(self, tenant: str, alias: bytes) -> AliasTarget | None:
         """Return the most recently registered target of `alias`, or else the last consumed one."""
