@@ -10,6 +10,9 @@ DIRECTORY = Path(__file__).parent
 COMMAND = "python -m tests.formats"
 GATES = {
     "protocol.Error.01|'internal_error'": "protocol/slots.py",
+    "protocol.FromScheduler|protocol.Probe": "scheduler/server/driver.py",
+    "protocol.Probe": "scheduler/server/driver.py",
+    "protocol.ToScheduler|protocol.Probe": "scheduler/server/driver.py",
     "gateway.ResponseId.09": "gateway/compatible/sender.py",
     "protocol.Error.01|'root_outdated'": "scheduler/core/call_index.py",
 }

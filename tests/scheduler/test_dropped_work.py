@@ -23,7 +23,6 @@ def test_next_call_of_an_admitted_program_is_queued_at_the_active_limit(build_ha
     assert [type(reply) for reply in replies] == [calls.CallState] * 3
 
 
-@mark_open_bug("only gateways have the prompt of a call without an ID")
 def test_call_survives_an_absence_of_its_gateway_beyond_the_retry_window(build_harness):
     harness = build_harness(spec_fields={"is_server": True})
     submit(harness, "c0")

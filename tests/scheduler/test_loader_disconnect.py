@@ -20,6 +20,7 @@ def test_stale_read_is_not_repeated_after_its_only_peer_has_disconnected():
         waiters=Mock(remove_peer=lambda *_: []),
         admission_queue=Mock(),
         abandoned=Mock(),
+        held_retries=Mock(),
         guard=None,
         undo_move=Mock(),
         serve_request=serve_request,

@@ -9,7 +9,7 @@ from plas.protocol.engines import Abort, Dispatch
 from plas.scheduler.state import commits
 from plas.scheduler.state.abandoned import RETRY_WINDOW_S
 from plas.scheduler.state.prompt_cache import ENTRY_OVERHEAD_BYTES
-from plas.scheduler.state.volatile_prompts import SUPPLY_TIMEOUT_S
+from plas.scheduler.state.volatile_prompts import PROMPT_TIMEOUT_S, SUPPLY_TIMEOUT_S
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 
 WAIT = Wait.ADMISSION_AND_FINAL
@@ -96,7 +96,7 @@ def test_call_without_a_supplier_is_cancelled(harness):
     harness.advance(2, harness.host)
     assert harness.host.take_commands(Abort)
     harness.host.report(build_finished(dispatch, "aborted", 0, ""))
-    harness.advance(RETRY_WINDOW_S - SUPPLY_TIMEOUT_S, harness.host)
+    harness.advance(PROMPT_TIMEOUT_S - SUPPLY_TIMEOUT_S, harness.host)
     assert (replies[-1].call.status, replies[-1].call.error) == (
         "cancelled",
         calls.PROMPT_LOST_CAUSE,

@@ -93,6 +93,12 @@ class WatchConnection(Message):
     """That of the main connection."""
 
 
+class Probe(Message):
+    """A gateway returns this to its scheduler at once, behind all of its earlier messages."""
+
+    number: int
+
+
 class Announcement(Message):
     """Sent when a scheduler's shards change, and periodically or in reply to a remote `Ping`."""
 
@@ -120,5 +126,7 @@ class Announcement(Message):
 
 ShardRequest = ProgramRequest | GetStats | GetUsage | GetUsageHistory | MergeUsage | ResizeRequest
 HostMessage = Hello | ReportFrame | WatchConnection | ServerClaim
-ToScheduler = ShardRequest | HostMessage | Ping | SlotMap | LoadReport
-FromScheduler = AnyReply | CommandFrame | Announcement | SlotMap | BalancerReply | ServerAssignment
+ToScheduler = ShardRequest | HostMessage | Ping | SlotMap | LoadReport | Probe
+FromScheduler = (
+    AnyReply | CommandFrame | Announcement | SlotMap | BalancerReply | ServerAssignment | Probe
+)

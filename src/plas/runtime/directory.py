@@ -23,6 +23,7 @@ from plas.protocol.wire import (
     HostSummary,
     PeerRole,
     Ping,
+    Probe,
     ShardPosition,
     WatchConnection,
 )
@@ -297,6 +298,8 @@ class Directory:
         for message in messages:
             if type(message) is Announcement:
                 self._apply_announcement(connection, message)
+            elif type(message) is Probe:
+                connection.send(message)
             elif type(message) is SlotMap:
                 if find_missed_cell(message, self._slot_maps.current) is None:
                     self._slot_maps.update(message)

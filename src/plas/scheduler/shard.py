@@ -28,6 +28,7 @@ from plas.scheduler.core.admission import Admission
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.call_index import CallIndex
 from plas.scheduler.core.diversions import Diversions
+from plas.scheduler.core.held_retries import HeldRetries
 from plas.scheduler.core.late_changes import LateChanges
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.loader import ProgramLoader
@@ -59,6 +60,7 @@ from plas.scheduler.state.abandoned import AbandonedCalls
 from plas.scheduler.state.commits import CommitQueue, Ready, Transaction
 from plas.scheduler.state.host_prompts import HostPrompts
 from plas.scheduler.state.hosts import HostLinks
+from plas.scheduler.state.probes import PeerProbes
 from plas.scheduler.state.prompt_cache import PromptCache
 from plas.scheduler.state.records import LostHost, ShardRecord
 from plas.scheduler.state.trace_records import TraceRecord
@@ -94,6 +96,7 @@ class Shard:
         usage_origin: int = 0,
         guard: SlotGuard | None = None,
         trace_sink: list[TraceRecord] | None = None,
+        probes: PeerProbes | None = None,
     ) -> None:
         """`usage_origin` must be random. A log that already has an origin keeps its own."""
         self.index = index
@@ -104,6 +107,7 @@ class Shard:
         self._time_scale = time_scale
         self._ticked_at = now
         self._guard = guard
+        self.probes = probes or PeerProbes()
         self._commits = commits = CommitQueue(self.commit_number)
         commits.trace_sink = trace_sink
         self.hosts = HostLinks(index, self.epoch, commits, usage_origin)
@@ -163,14 +167,15 @@ class Shard:
         self._aliases = Aliases()
         self._abandoned = abandoned = AbandonedCalls(
             commits,
-            time_scale,
+            self.probes,
             renew_program=lambda program, now: self.programs.renew(program, now),
             forget_if_unused=lambda program: self.programs.forget_if_unused(program),
             is_takeover=self.epoch > 1,
         )
         self.waiters = Waiters(commits, abandoned)
+        self._held_retries = HeldRetries(abandoned, self.waiters, self.probes)
         self.prompt_cache = prompt_cache = PromptCache(self.limits.prompt_cache_bytes)
-        self.volatile_prompts = VolatilePrompts(commits, prompt_cache, abandoned, time_scale)
+        self.volatile_prompts = VolatilePrompts(commits, prompt_cache, abandoned)
         host_prompts = HostPrompts(commits, self.hosts, prompt_cache, self.volatile_prompts)
         self.call_index = CallIndex(commits, self._guard.slot_maps if self._guard else None)
         context = PoolContext(
@@ -241,6 +246,7 @@ class Shard:
             waiters=waiters,
             statistics=self.statistics,
             abandoned=self._abandoned,
+            held_retries=self._held_retries,
             volatile_prompts=self.volatile_prompts,
         )
         self._lookups = Lookups(self.index, commits)
@@ -254,6 +260,7 @@ class Shard:
             waiters=waiters,
             admission_queue=admission.queue,
             abandoned=self._abandoned,
+            held_retries=self._held_retries,
             guard=guard,
             serve_request=requests.serve_request,
             undo_move=self._undo_move,
@@ -382,9 +389,15 @@ class Shard:
         if link is not None:
             self._reports.handle_reports(link, frame.reports, now)
 
-    def handle_disconnect(self, peer: int) -> None:
+    def release_probed_retries(self, now: float) -> None:
+        """The driver calls this after it has recorded the answer to a probe."""
+        for peer, request in self._held_retries.release_answered():
+            self.handle_request(peer, request, now)
+
+    def handle_disconnect(self, peer: int, is_silent: bool = False) -> None:
+        """`is_silent` says that the scheduler has closed the connection after a timeout."""
         self.hosts.handle_disconnect(peer)
-        self._loader.handle_disconnect(peer, self._ticked_at)
+        self._loader.handle_disconnect(peer, self._ticked_at, is_silent)
 
     def tick(self, now: float, is_reachable: bool = True) -> None:
         """`is_reachable` is whether the scheduler has both a store and a gateway."""
@@ -398,12 +411,13 @@ class Shard:
         self._reports.release_drained_engines()
         self.waiters.tick(now)
         self._counts.tick(now)
-        self._abandoned.expire_sent_results(self._commits.completed_number)
-        for peer, request in self._abandoned.release_retries():
+        self._abandoned.tick(elapsed_wall_s, is_reachable, now)
+        self.release_probed_retries(now)  # A closed connection ends its probes too.
+        for peer, request in self._held_retries.release_overdue():
             self.handle_request(peer, request, now)
-        for call in self._abandoned.take_expired(now):
+        for call in self._abandoned.take_expired():
             self.lifecycle.cancel_call(call, ABANDONED_CAUSE, now)
-        for call in self.volatile_prompts.take_expired(now):
+        for call in self.volatile_prompts.take_expired():
             self.lifecycle.cancel_call(call, PROMPT_LOST_CAUSE, now)
         for attempt in self.volatile_prompts.list_blocked_attempts():
             self.pools.by_model[attempt.member.model].attempts.abort_attempt(attempt)
@@ -436,7 +450,7 @@ class Shard:
                 batch = self._start_commit(self._log, now)
             elif self._commits.needs_commit():
                 self._release_messages(self._commits.take_transaction())
-        return Ready(batch, self._commits.take_messages())
+        return Ready(batch, self._abandoned.select_messages(self._commits.take_messages(), now))
 
     def _start_commit(self, log: LogWriter, now: float) -> Batch | None:
         wall_time = now / self._time_scale

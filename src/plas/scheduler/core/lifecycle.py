@@ -328,11 +328,8 @@ class Lifecycle:
         _count_result(pool.counters, result)
         _record_usage(pool, program, result, now)
         if record.retry_key:
-            self._waiters.redirect_silent_waiters(call, now)
-            if call.waiters:
-                self._abandoned.record_sent_result(call, summary, self._commits.transaction.number)
-            else:
-                self._abandoned.record_result(call, summary)
+            self._waiters.redirect_silent_waiters(call)
+            self._abandoned.record_result(call, summary)
         self._waiters.send_result(call, result)
         if needs_erasure(program, record.index):
             self._programs.erase_deleted_calls(program)

@@ -19,6 +19,7 @@ from plas.scheduler.core.admission_queue import AdmissionQueue
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.call_index import CallIndex, decode_entries, list_call_keys
 from plas.scheduler.core.client_connections import ClientConnections
+from plas.scheduler.core.held_retries import HeldRetries
 from plas.scheduler.core.lookups import Lookups
 from plas.scheduler.core.programs import Programs
 from plas.scheduler.core.slot_guard import SlotGuard
@@ -62,6 +63,7 @@ class ProgramLoader:
         waiters: Waiters,
         admission_queue: AdmissionQueue,
         abandoned: AbandonedCalls,
+        held_retries: HeldRetries,
         guard: SlotGuard | None,
         serve_request: Callable[[int, ProgramRequest, Program, float], None],
         undo_move: Callable[[StoredProgram, float], bool],
@@ -77,10 +79,13 @@ class ProgramLoader:
         self._waiters = waiters
         self._admission_queue = admission_queue
         self._abandoned = abandoned
+        self._held_retries = held_retries
         self._guard = guard
         self._serve_request = serve_request
         self._undo_move = undo_move
         self._client_connections = ClientConnections()
+        self._indexed_keys: dict[tuple[int, int], str] = {}
+        """By peer and request ID, the key in `loading` to which the call index sent a request."""
 
     def handle_request(self, peer: int, request: ProgramRequest, now: float) -> None:
         connection_id = getattr(request, "connection_id", None)
@@ -93,10 +98,12 @@ class ProgramLoader:
         key = build_program_key(request.tenant, request.program_id)
         program = self._programs.live.get(key)
         is_indexed = type(request) is Submit and request.is_inferred and not request.is_first_send
-        if key in self.loading:
-            self.loading[key].append((peer, request, list_call_keys(key, request)))
-        elif type(request) is Unsubscribe:  # It can wait for another program's call.
+        if type(request) is Unsubscribe:  # It applies at once, and again behind its request.
             self._unsubscribe(peer, request, now)
+            if key in self.loading:
+                self.loading[key].append((peer, request, ()))
+        elif key in self.loading:
+            self.loading[key].append((peer, request, list_call_keys(key, request)))
         elif program is not None and not is_indexed and type(request) not in _DELETION_TYPES:
             self._serve_request(peer, request, program, now)
         else:
@@ -108,15 +115,20 @@ class ProgramLoader:
             else:
                 self._start_load(key, [queued])
 
-    def handle_disconnect(self, peer: int, now: float) -> None:
+    def handle_disconnect(self, peer: int, now: float, is_silent: bool = False) -> None:
         for requests in self.loading.values():
             requests[:] = [entry for entry in requests if entry[0] != peer]
         self._admission_queue.remove_peer(peer)
-        for program in self._waiters.remove_peer(peer, now):
+        self._held_retries.remove_peer(peer)
+        self._indexed_keys = {ids: key for ids, key in self._indexed_keys.items() if ids[0] != peer}
+        for program in self._waiters.remove_peer(peer, is_silent, now):
             self._programs.forget_if_unused(program)
 
     def _unsubscribe(self, peer: int, request: Unsubscribe, now: float) -> None:
+        if (key := self._indexed_keys.pop((peer, request.request_id), "")) in self.loading:
+            self.loading[key].append((peer, request, ()))
         self._admission_queue.remove_request(peer, request.request_id)
+        self._held_retries.discard_request(peer, request.request_id)
         if (program := self._waiters.unsubscribe(peer, request.request_id, now)) is not None:
             self._programs.forget_if_unused(program)
 
@@ -165,6 +177,7 @@ class ProgramLoader:
 
     def _fail_load(self, key: str, now: float) -> None:
         for peer, request, call_keys in self.loading.pop(key):
+            self._indexed_keys.pop((peer, request.request_id), None)
             if type(request) is Unsubscribe:
                 self._unsubscribe(peer, request, now)
             elif not call_keys and (program := self._programs.live.get(key)):
@@ -193,10 +206,13 @@ class ProgramLoader:
             if type(request) is Unsubscribe:
                 self._unsubscribe(peer, request, now)
                 continue
+            self._indexed_keys.pop((peer, request.request_id), None)
             if indexed_key := self._call_index.find_program(call_keys, entries):
                 request, call_keys = _build_lookup(request, indexed_key), ()
                 if request.program_id != split_program_key(key)[1]:
                     self.handle_request(peer, request, now)
+                    if any(item[1] is request for item in self.loading.get(indexed_key, [])[-1:]):
+                        self._indexed_keys[peer, request.request_id] = indexed_key
                     continue
             submit = request if type(request) is Submit else None
             is_live = (program is not None and program.is_live) or self._can_claim_call(submit)

@@ -133,7 +133,7 @@ class ReportHandler:
         call, streams = attempt.call, list_started_streams(attempt)
         if call is None or not streams or call.record.sampling.is_deterministic():
             return
-        self._waiters.fail_streams(streams, now)
+        self._waiters.fail_streams(streams)
         if call.record.retry_key and not (call.waiters or call.dependents):
             self._lifecycle.cancel_call(call, OUTPUT_LOST_CAUSE, now)
 

@@ -13,6 +13,7 @@ from plas.scheduler.core import model_selection, submission
 from plas.scheduler.core.admission import Admission
 from plas.scheduler.core.call_index import get_call_digest, is_in_session
 from plas.scheduler.core.call_views import describe_open_call
+from plas.scheduler.core.held_retries import HeldRetries
 from plas.scheduler.core.late_changes import LateChanges
 from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.merged_programs import resolve_call_ids
@@ -49,6 +50,7 @@ class RequestHandler:
         waiters: Waiters,
         statistics: Statistics,
         abandoned: AbandonedCalls,
+        held_retries: HeldRetries,
         volatile_prompts: VolatilePrompts,
     ) -> None:
         self._late_changes = late_changes
@@ -60,6 +62,7 @@ class RequestHandler:
         self._waiters = waiters
         self._statistics = statistics
         self._abandoned = abandoned
+        self._held_retries = held_retries
         self._volatile_prompts = volatile_prompts
         self._handlers: dict[type, Callable[[int, Any, Program, float], None]] = {
             calls.Submit: self._submit_call,
@@ -138,19 +141,19 @@ class RequestHandler:
             if request.retry_key:
                 _check_claimant(target, request.call_id, request.call_id)
             self._admission.record_resubmission(target, request, call, now)
-            self._watch_call(target.tenant, target.program_id, call, waiter, now)
+            self._watch_call(target, call, waiter, now, is_resend=bool(request.retry_key))
         elif _repeats_expired_call(program, request):
             raise RequestError("program_deleted", describe_expired_call(request.call_id))
         elif request.is_lookup:
             raise _build_unknown_call_error(target, request.call_id)
-        elif (request.retry_key or request.is_retry) and self._abandoned.hold_retry(peer, request):
+        elif request.retry_key and self._held_retries.hold_retry(peer, request):
             return
-        elif request.retry_key and (abandoned := self._abandoned.claim(request)):
+        elif request.retry_key and (abandoned := self._abandoned.claim(request, waiter)):
             waiter.program_id = abandoned.program.program_id
-            self._watch_call(request.tenant, waiter.program_id, abandoned.call, waiter, now)
             if isinstance(abandoned.call, CallSummary):
-                number = self._commits.transaction.number
-                self._abandoned.record_recipient(abandoned, waiter, number)
+                self._send_result(abandoned.program, abandoned.call, waiter)
+            else:
+                self._watch_call(abandoned.program, abandoned.call, waiter, now)
         elif 0 < request.root_version < root_version:
             raise RequestError("root_outdated", "the fleet version has changed the call's root")
         elif target is not program and get_root(target.key) != get_root(program.key):
@@ -175,14 +178,17 @@ class RequestHandler:
         if request.has_output and isinstance(call, OpenCall) and call.attempt is not None:
             has_servers = self._pools.by_model[call.member.model].engines.has_servers()
             waiter.previewed_id = call.attempt.record.attempt_id if has_servers else None
-        self._watch_call(program.tenant, program.program_id, call, waiter, now)
+        self._watch_call(program, call, waiter, now, is_resend=bool(request.claimant))
 
     def _abandon_call(
         self, _peer: int, request: calls.AbandonCall, program: Program, now: float
     ) -> None:
         """The takeover has already abandoned an open call."""
         call = submission.find_call(program, request.call_id)
-        if isinstance(call, CallSummary) and call.status != "cancelled":
+        if isinstance(call, OpenCall):
+            _check_claimant(program, request.call_id, request.claimant)
+            self._abandoned.confirm_departure(call)
+        elif call is not None and call.status != "cancelled":
             submission.check_not_deleted(program, request.call_id)
             _check_claimant(program, request.call_id, request.claimant)
             if not program.is_live:
@@ -190,18 +196,21 @@ class RequestHandler:
             self._abandoned.add_result(program, call, request.retry_key, now)
 
     def _watch_call(
-        self, tenant: str, program_id: str, call: OpenCall | CallSummary, waiter: Waiter, now: float
+        self,
+        program: Program,
+        call: OpenCall | CallSummary,
+        waiter: Waiter,
+        now: float,
+        is_resend: bool = False,
     ) -> None:
+        """`is_resend` says that `waiter` stands for the request of a call without a client's ID."""
+        tenant, program_id = program.tenant, program.program_id
         if isinstance(call, CallSummary):
-            self._abandoned.discard(tenant, program_id, call.call_id)
-            self._send_stored_results(
-                tenant,
-                program_id,
-                waiter,
-                ReadResults([call.result_id]),
-                call.result_bytes,
-                lambda request_id, page: calls.CallState(request_id, page[0], waiter.program_id),
-            )
+            if is_resend:
+                self._abandoned.record_resend(program, call.call_id, waiter)
+            else:
+                self._abandoned.discard(tenant, program_id, call.call_id)
+            self._send_result(program, call, waiter)
         elif waiter.wait == Wait.NONE and call.attempt is not None:
             record = call.attempt.record
             self._pools.by_model[call.member.model].attempts.command_attempt(
@@ -215,6 +224,16 @@ class RequestHandler:
                 self._volatile_prompts.request_if_missing(call, waiter)
             if waiter in call.streams:  # The engine repeats the output that is not checkpointed.
                 self._pools.by_model[call.member.model].attempts.start_streaming(call)
+
+    def _send_result(self, program: Program, call: CallSummary, waiter: Waiter) -> None:
+        self._send_stored_results(
+            program.tenant,
+            program.program_id,
+            waiter,
+            ReadResults([call.result_id]),
+            call.result_bytes,
+            lambda request_id, page: calls.CallState(request_id, page[0], waiter.program_id),
+        )
 
     def _send_stored_results(
         self,
@@ -260,7 +279,7 @@ class RequestHandler:
             self._lifecycle.cancel_call(call, "cancelled by the client", now)
         waiter = Waiter(peer, request.request_id)
         call = _require_call(program, request.call_id)
-        self._watch_call(program.tenant, program.program_id, call, waiter, now)
+        self._watch_call(program, call, waiter, now)
 
     def _delete_call(
         self, peer: int, request: calls.DeleteCall, program: Program, now: float
@@ -366,7 +385,7 @@ class RequestHandler:
             submission.require_prompt_text(program, call)
             submission.reserve_scan(self._commits, program, len(program.history))
         elif call.record.is_volatile:
-            self._volatile_prompts.read_prompt(call, Waiter(peer, request.request_id), now)
+            self._volatile_prompts.read_prompt(call, Waiter(peer, request.request_id))
             return
 
         def build_reply(parts: list[calls.PromptPart] | None) -> calls.AnyReply:

@@ -61,7 +61,7 @@ class ProgramTakeover:
             self._lifecycle.open_call(call)
             if not call.blocker_count:
                 call.phase = CallPhase.HELD  # Its wait in the shard continues.
-        self._abandoned.restore_program(program, record.abandonments, now)
+        self._abandoned.restore_program(program, record.abandonments)
         # The wait since then counts towards the program's delay.
         wait_starts = (call.wait_started_at for call in program.open_calls.values())
         program.last_active_at = max(wait_starts, default=now)

@@ -25,6 +25,7 @@ from plas.scheduler.state.commits import CommitQueue
 from plas.scheduler.state.entities import OpenCall, Program, Waiter
 from plas.scheduler.state.history import measure_result
 from plas.scheduler.state.records import get_client_id
+from plas.scheduler.state.request_index import RequestIndex, RetryKey
 
 MAX_STREAMS_PER_CALL = 16
 """Further streaming requests for one call get no previews, only the result."""
@@ -36,6 +37,8 @@ class Waiters:
     def __init__(self, commits: CommitQueue, abandoned: AbandonedCalls) -> None:
         self.silent_peers: Container[int] = ()
         """The driver sets this to the peers whose ping is late."""
+        self.requests = RequestIndex()
+        """The waiters of calls without a client's ID."""
         self._commits = commits
         self._abandoned = abandoned
         self._by_peer: dict[int, dict[int, Waiter]] = {}
@@ -68,6 +71,9 @@ class Waiters:
         waiter.target = call
         self._register(waiter)
         call.waiters[waiter] = None
+        if record.retry_key:
+            retry_key = call.program.tenant, record.retry_key
+            self.requests.add_request(waiter.peer, request_id, retry_key)
         if waiter.wait == Wait.STREAM and len(call.streams) < MAX_STREAMS_PER_CALL:
             waiter.commit_number = commits.transaction.number
             call.streams += (waiter,)
@@ -123,27 +129,26 @@ class Waiters:
         for peer, batch in batches_by_peer.items():
             self._commits.previews[peer].append(batch)
 
-    def fail_streams(self, streams: list[Waiter], now: float) -> None:
+    def fail_streams(self, streams: list[Waiter]) -> None:
         """End `streams`, whose previews the result of their call would contradict."""
         message = f"{OUTPUT_LOST_CAUSE}; discard the streamed output and resubmit the request"
         for waiter in self._unregister(streams):
-            self._abandon(waiter, Abandonment.CLIENT_LEFT, now)
+            self._abandon(waiter, Abandonment.CLIENT_LEFT)
             error = Error(waiter.request_id, "stream_diverged", message)
             self._commits.add_reply(waiter.peer, error)
 
-    def redirect_silent_waiters(self, call: OpenCall, now: float) -> None:
-        """Make silent gateways ask for `call` again, and keep it for a retry in case they fail.
+    def redirect_silent_waiters(self, call: OpenCall) -> None:
+        """Let the commit of the result of `call` also log that no gateway has received it."""
+        self._redirect_waiters(w for w in call.waiters if w.peer in self.silent_peers)
 
-        A result that has left for a gateway can have reached the client, so no retry may claim it.
-        """
-        for waiter in self._unregister(w for w in call.waiters if w.peer in self.silent_peers):
-            self._abandon(waiter, Abandonment.GATEWAY_LOST, now)
-            self._commits.add_reply(waiter.peer, Redirect(waiter.request_id, map_version=-1))
+    def redirect_equal_requests(self, peer: int, retry_key: RetryKey) -> None:
+        request_ids = self.requests.get_request_ids(retry_key).get(peer, ())
+        self._redirect_waiters(self._by_peer[peer][request_id] for request_id in request_ids)
 
     def send_result(self, call: OpenCall, result: Call) -> None:
         if len(call.waiters) == 1 and not call.polls:  # The fast path of the usual case.
             waiter, call.streams = call.waiters.popitem()[0], ()
-            del self._by_peer[waiter.peer][waiter.request_id]
+            self._unregister_waiter(waiter)
             reply = CallState(waiter.request_id, result, waiter.program_id)
             self._commits.add_reply(waiter.peer, reply)
         else:
@@ -181,17 +186,26 @@ class Waiters:
 
     def unsubscribe(self, peer: int, request_id: int, now: float) -> Program | None:
         """Remove a waiting request and return its program, or None if the request is unknown."""
-        waiter = self._by_peer.get(peer, {}).pop(request_id, None)
+        waiter = self._by_peer.get(peer, {}).get(request_id)
         if waiter is None:
             self._abandoned.remove_request(peer, request_id, Abandonment.CLIENT_LEFT, now)
             return None
-        return self._abandon(waiter, Abandonment.CLIENT_LEFT, now)
+        self._unregister_waiter(waiter)
+        return self._abandon(waiter, Abandonment.CLIENT_LEFT)
 
-    def remove_peer(self, peer: int, now: float) -> list[Program]:
+    def remove_peer(self, peer: int, is_silent: bool, now: float) -> list[Program]:
         """Remove the waiting requests of a closed connection, and return their programs."""
-        self._abandoned.remove_peer(peer, self._commits.completed_number, now)
-        waiters = self._by_peer.pop(peer, {}).values()
-        return [self._abandon(waiter, Abandonment.GATEWAY_LOST, now) for waiter in waiters]
+        self._abandoned.remove_peer(peer, now)
+        waiters = self._unregister(self._by_peer.get(peer, {}).values())
+        self._by_peer.pop(peer, None)
+        cause = Abandonment.GATEWAY_SILENT if is_silent else Abandonment.GATEWAY_LOST
+        return [self._abandon(waiter, cause) for waiter in waiters]
+
+    def _redirect_waiters(self, waiters: Iterable[Waiter]) -> None:
+        """Make silent gateways ask again, and keep their calls for retries in case they fail."""
+        for waiter in self._unregister(waiters):
+            self._abandon(waiter, Abandonment.GATEWAY_LOST)
+            self._commits.add_reply(waiter.peer, Redirect(waiter.request_id, map_version=-1))
 
     def _register(self, waiter: Waiter) -> None:
         by_request_id = self._by_peer.get(waiter.peer)
@@ -199,13 +213,18 @@ class Waiters:
             by_request_id = self._by_peer[waiter.peer] = {}
         elif waiter.request_id in by_request_id:  # The network has repeated the request.
             _detach(by_request_id[waiter.request_id])
+            self.requests.discard_request(waiter.peer, waiter.request_id)
         by_request_id[waiter.request_id] = waiter
 
     def _unregister(self, waiters: Iterable[Waiter]) -> list[Waiter]:
         removed = list(waiters)
         for waiter in removed:
-            del self._by_peer[waiter.peer][waiter.request_id]
+            self._unregister_waiter(waiter)
         return removed
+
+    def _unregister_waiter(self, waiter: Waiter) -> None:
+        del self._by_peer[waiter.peer][waiter.request_id]
+        self.requests.discard_request(waiter.peer, waiter.request_id)
 
     def _take_call_waiters(self, call: OpenCall) -> list[Waiter]:
         waiters = self._unregister(call.waiters)
@@ -216,12 +235,12 @@ class Waiters:
             call.polls = None
         return waiters
 
-    def _abandon(self, waiter: Waiter, cause: Abandonment, now: float) -> Program:
+    def _abandon(self, waiter: Waiter, cause: Abandonment) -> Program:
         target = _detach(waiter)
         if isinstance(target, Program):
             return target
         if not target.waiters:
-            self._abandoned.add(target, cause, now)
+            self._abandoned.add(target, cause)
             if cause is Abandonment.CLIENT_LEFT and target.attempt is not None:
                 target.attempt.record.is_server_stream = False
         return target.program

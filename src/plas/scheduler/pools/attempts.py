@@ -163,7 +163,7 @@ class Attempts:
             dispatch.transfer_tokens = self.transfers.request_context(call, engine, attempt_id)
         self._hosts.add_command(link, dispatch)
         if engine.spec.is_server and self._has_store:
-            self._host_prompts.attach_prompt(call, link, dispatch, now)
+            self._host_prompts.attach_prompt(call, link, dispatch)
 
     def send_command(self, engine: EngineHandle, command: EngineCommand) -> None:
         self._command_host(engine.incarnation, command)

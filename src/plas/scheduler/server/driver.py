@@ -23,6 +23,7 @@ from plas.protocol.wire import (
     Announcement,
     PeerRole,
     Ping,
+    Probe,
     ServerClaim,
     ToScheduler,
     WatchConnection,
@@ -65,6 +66,8 @@ BUSY_UTILIZATION = 0.75
 previous commit then leave in between. See journal/scheduler-backlog.md."""
 MIN_PREVIEWS_PER_GATEWAY = 8
 """A frame costs as much as this many previews. Fewer wait for others until the next commit."""
+PROBE_VERSION = 6
+"""The first protocol version with `Probe`."""
 FOLLOW_UP_TYPES = (Unsubscribe, SupplyPrompt)
 """These requests have no reply, and their ID is that of a waiting request."""
 
@@ -72,7 +75,12 @@ logger = logging.getLogger(__name__)
 
 
 def _count_previews(message: ToScheduler) -> float:
-    """The start of a real server's output counts as infinitely many, so it never waits."""
+    """The start of a real server's output counts as infinitely many, so it never waits.
+
+    So does the answer to a probe, which releases committed results.
+    """
+    if type(message) is Probe:
+        return math.inf
     preview_count = 0
     for report in message.reports if type(message) is ReportFrame else ():
         if type(report) is PreviewBatches:
@@ -146,6 +154,7 @@ class SchedulerServer:
             usage_origin=secrets.randbits(63),
             guard=SlotGuard((self._cell, index), self.slot_maps, self.recovery_version),
             trace_sink=self.traces.records,
+            probes=self._peers.probes,
         )
         self.shards[index].hosts.extend_timeouts(remaining_lease_s)
         self.monitor.restore_lost_nodes(self.shards[index])
@@ -170,6 +179,7 @@ class SchedulerServer:
         slot_map = self.slot_maps.current
         slot_counts, total_count = slot_map.assignment.count_slots(), slot_map.count_slots()
         removed_counts = slot_map.count_removed_slots()
+        self._peers.probes.is_enabled = slot_map.get_fleet_version() >= PROBE_VERSION
         with self._stop_on_error():
             for index, shard in self.shards.items():
                 shard_share = slot_counts[self._cell, index] / total_count
@@ -217,10 +227,11 @@ class SchedulerServer:
 
     def forget_connection(self, connection: rpc.Connection) -> None:
         self._handle_inbox(len(self._inbox.requests))
+        is_silent = self._peers.has_timed_out(connection, HEARTBEAT_INTERVAL_S)
         peer, watched_peer = self._peers.remove_connection(connection)
         with self._stop_on_error():
             for shard in self.shards.values():
-                shard.handle_disconnect(peer)
+                shard.handle_disconnect(peer, is_silent)
                 if connection.is_closed_by_peer:
                     shard.hosts.confirm_close(watched_peer)
 
@@ -251,6 +262,8 @@ class SchedulerServer:
                 size_bytes := inbox.request_bytes + self._pipeline.backlog_bytes
             ) < MAX_BACKLOG_BYTES or type(message) in FOLLOW_UP_TYPES:
                 inbox.add_request(connection, message)
+                if type(message) is Unsubscribe:  # It also passes a backlog, as host reports do.
+                    inbox.add_message(connection, message)
             elif message.shard in self.shards:
                 text = f"scheduler {self._name} has {size_bytes} uncommitted bytes"
                 connection.send(Error(message.request_id, "scheduler_overloaded", text))
@@ -291,6 +304,11 @@ class SchedulerServer:
             if isinstance(message, Ping):
                 self._handle_ping(connection, message)
                 continue
+            if isinstance(message, Probe):
+                self._peers.probes.record_answer(peer, message.number)
+                for item in shards.values():
+                    item.release_probed_retries(now)
+                continue
             if isinstance(message, SlotMap):
                 self.slot_maps.offer(message)
                 continue
@@ -303,9 +321,8 @@ class SchedulerServer:
             if isinstance(message, ServerClaim):
                 connection.send(self._server_assigner.answer_claim(message, time.monotonic()))
                 continue
-            shard = shards.get(message.shard)
-            if shard is None:
-                if not isinstance(message, (ReportFrame, Hello)):
+            if (shard := shards.get(message.shard)) is None:
+                if not isinstance(message, (ReportFrame, Hello, Unsubscribe)):
                     self._reject_as_not_owner(connection, message.request_id, message.shard)
             elif peer in self._peers.leaseless_hosts and isinstance(message, (ReportFrame, Hello)):
                 continue
@@ -313,6 +330,8 @@ class SchedulerServer:
                 shard.handle_frame(message, now)
             elif isinstance(message, Hello):
                 shard.handle_hello(peer, message)
+            elif isinstance(message, Unsubscribe):
+                shard.handle_request(peer, message, now)
             elif isinstance(message, GetUsage):
                 shard.handle_usage_request(peer, message, now)
             elif isinstance(message, GetStats):
@@ -444,6 +463,7 @@ class SchedulerServer:
             if connection is not None:
                 connection.send(message)
                 self._unflushed_connections.add(connection)
+        self._unflushed_connections.update(self._peers.send_probes())
         return ready.batch
 
     def _build_stats(self, shard: Shard, request: GetStats, now: float) -> ShardStats:

@@ -8,8 +8,9 @@ from msgspec.structs import replace
 
 from plas.protocol import rpc
 from plas.protocol.settings import STARTED_STREAM_TIMEOUT_S
-from plas.protocol.wire import Announcement, HostSummary, PeerRole, Ping
+from plas.protocol.wire import Announcement, HostSummary, PeerRole, Ping, Probe
 from plas.scheduler.server.round_trips import PeerRoundTrips
+from plas.scheduler.state.probes import PeerProbes
 
 RESPONSIVE_SILENT_TICKS = 4
 MAX_SILENT_TICKS = 24
@@ -34,6 +35,7 @@ class Peers:
         """The last ping of each peer."""
         self.slow_peers: set[int] = set()
         self.silent_peers: set[int] = set()
+        self.probes = PeerProbes()
         self.leaseless_hosts: set[int] = set()
         """Their engines cannot work, so shards do not hear them, and retry their calls."""
         self.closed_hosts: dict[int, float] = {}
@@ -65,6 +67,7 @@ class Peers:
             watches = (watch for watch, watched in self._watched_peers.items() if watched == peer)
             self._watched_hosts.update(dict.fromkeys(watches, host))
         self._round_trips.remove_peer(peer)
+        self.probes.remove_peer(peer)
         watched_peer = self._watched_peers.pop(connection, peer)
         if connection.is_closed_by_peer and watched_peer in self.connections:
             self.connections[watched_peer].is_closed_by_peer = True
@@ -105,6 +108,7 @@ class Peers:
     def update_silent_peers(self, tick_s: float) -> None:
         """Count a tick of `tick_s`, and close the connections that have been silent too long."""
         self.silent_peers.clear()
+        self.probes.count_tick()
         min_closed_at = time.monotonic() - STARTED_STREAM_TIMEOUT_S
         self.closed_hosts = {key: at for key, at in self.closed_hosts.items() if at > min_closed_at}
         for connection, peer in list(self.ids.items()):
@@ -113,9 +117,21 @@ class Peers:
                 self.silent_peers.add(peer)
             if self._watched_peers.get(connection) not in self.connections:
                 connection.silent_ticks += 1
-            is_overdue = connection.silent_ticks * tick_s > MAX_SILENT_PING_INTERVALS * interval_s
-            if connection.silent_ticks > MAX_SILENT_TICKS and is_overdue:
+            if self.has_timed_out(connection, tick_s):
                 connection.close()
+
+    def has_timed_out(self, connection: rpc.Connection, tick_s: float) -> bool:
+        interval_s = self.pings.get(connection, _NO_PING).interval_s
+        is_overdue = connection.silent_ticks * tick_s > MAX_SILENT_PING_INTERVALS * interval_s
+        return connection.silent_ticks > MAX_SILENT_TICKS and is_overdue
+
+    def send_probes(self) -> list[rpc.Connection]:
+        """Send the probes that the shards have requested, and return their connections."""
+        connections = []
+        for peer, number in self.probes.take_requests():
+            connections.append(self.connections[peer])
+            connections[-1].send(Probe(number))
+        return connections
 
     def update_slow_peers(self) -> None:
         self.leaseless_hosts = self._round_trips.find_leaseless_hosts()

@@ -10,6 +10,8 @@ is rejected, so that two clients never get one sample.
 The program of an abandoned call is live, and logs its abandonments and claims, so they survive a
 takeover and move in a resize. A new owner does not know which clients still wait, so it holds a
 retry until their gateways have had time to resend their requests.
+
+All timeouts count only the time in which a retry could have joined a call.
 """
 
 import math
@@ -20,13 +22,19 @@ from enum import Enum
 import msgspec
 
 from plas.protocol.calls import Submit
-from plas.scheduler.state.commits import CommitQueue
+from plas.protocol.moves import Redirect
+from plas.scheduler.state.commits import CommitQueue, Messages
+from plas.scheduler.state.deliveries import CallKey, Deliveries, Delivery
 from plas.scheduler.state.entities import OpenCall, Program, Waiter
 from plas.scheduler.state.history import decode_summary
+from plas.scheduler.state.probes import PeerProbes
 from plas.scheduler.state.records import AbandonmentRecord, CallSummary
+from plas.scheduler.state.request_index import RetryKey
 
 RETRY_WINDOW_S = 60.0
-"""Wall seconds after its abandonment in which a retry can join a call."""
+"""Wall seconds in which a retry can claim a result that no request has received."""
+MAX_TICK_S = 1.0
+"""The rest of a longer tick is a pause of the scheduler."""
 RESEND_WINDOW_TICKS = 8
 """The time after a takeover in which connected clients' gateways resend their requests. Unlike a
 clock, ticks omit the replay of the log."""
@@ -37,6 +45,8 @@ class Abandonment(Enum):
 
     CLIENT_LEFT = 10.0
     GATEWAY_LOST = RETRY_WINDOW_S
+    GATEWAY_SILENT = 600.0
+    """It can be paused while its clients wait, by default for this long in the stock SDKs."""
 
 
 class AbandonedCall(msgspec.Struct, eq=False, gc=False):
@@ -45,66 +55,72 @@ class AbandonedCall(msgspec.Struct, eq=False, gc=False):
     retry_key: bytes
     call: OpenCall | CallSummary
     cause: Abandonment
-    abandoned_at: float
     needs_marked_retry: bool
     first_claimable_tick: int = 0
+    started_s: float = 0.0
+    """`AbandonedCalls.clock_s` at the start of its timeout."""
+
+    def get_key(self) -> CallKey:
+        return self.program.tenant, self.program.program_id, self.call_id
 
 
 class AbandonedCalls:
-    """Times are model seconds. Both callbacks are methods of `Programs`."""
+    """Each `now` is in model seconds. Both callbacks are methods of `Programs`."""
 
     def __init__(
         self,
         commits: CommitQueue,
-        time_scale: float,
+        probes: PeerProbes,
         renew_program: Callable[[Program, float], None],
         forget_if_unused: Callable[[Program], None],
         is_takeover: bool,
     ) -> None:
+        self.clock_s = 0.0
+        """The wall seconds in which a retry could have joined a call."""
+        self.deliveries = Deliveries(probes)
         self._commits = commits
         self._renew_program = renew_program
         self._forget_if_unused = forget_if_unused
-        self._time_scale = time_scale
-        self._by_call: OrderedDict[tuple[str, str, str], AbandonedCall] = OrderedDict()
-        """By tenant, program ID and call ID, in order of abandonment."""
-        self._by_retry_key: dict[tuple[str, bytes], OrderedDict[AbandonedCall, None]] = {}
-        self._sent_results: dict[tuple[str, str, str], AbandonedCall] = {}
-        """Final calls whose only request can still leave before the result reaches its gateway."""
-        self._recipients: OrderedDict[tuple[int, int], tuple[int, tuple[str, str, str]]]
-        self._recipients = OrderedDict()
-        """By peer and request ID, the commit that sends a result and its key in `_sent_results`."""
-        self._released_number = 0
+        self._by_call: dict[CallKey, AbandonedCall] = {}
+        self._by_retry_key: dict[RetryKey, OrderedDict[AbandonedCall, None]] = {}
         self._open_calls: dict[Abandonment, OrderedDict[AbandonedCall, OpenCall]] = {
             cause: OrderedDict() for cause in Abandonment
         }
+        self._final_calls: OrderedDict[AbandonedCall, CallSummary] = OrderedDict()
+        self._sent_results: dict[CallKey, tuple[AbandonedCall, Delivery]] = {}
+        """Final calls whose only request can still leave before the result reaches its gateway."""
         self._tick_count = 0
+        self._pending_number: int | None = None
+        """That of the oldest commit in flight at the previous tick."""
         self._first_retry_tick = RESEND_WINDOW_TICKS if is_takeover else 0
         """Until then, a gateway can still report the call that a marked retry repeats."""
-        self._held_retries: dict[tuple[int, int], Submit] = {}
-        """By peer and request ID."""
 
-    def add(self, call: OpenCall, cause: Abandonment, now: float) -> None:
+    def add(self, call: OpenCall, cause: Abandonment) -> None:
         """Record that `call` has no waiter. A call with a client-chosen ID is never abandoned."""
-        program, record = call.program, call.record
-        key = (program.tenant, program.program_id, record.call_id)
-        if record.retry_key and key not in self._by_call:
-            needs_marked_retry = cause is not Abandonment.CLIENT_LEFT or _was_previewed(call)
-            entry = AbandonedCall(
-                program, record.call_id, record.retry_key, call, cause, now, needs_marked_retry
-            )
-            self._insert(entry)
+        if retry_key := call.record.retry_key:
+            needs_mark = cause is not Abandonment.CLIENT_LEFT or _was_previewed(call)
+            call_id = call.record.call_id
+            self._insert(AbandonedCall(call.program, call_id, retry_key, call, cause, needs_mark))
 
     def add_result(self, program: Program, call: CallSummary, retry_key: bytes, now: float) -> None:
         """Keep a result that a former owner has committed, but no client has received."""
+        if (program.tenant, program.program_id, call.call_id) in self._sent_results:
+            return  # A resend of the request is receiving it.
         cause = Abandonment.CLIENT_LEFT
-        self._insert(AbandonedCall(program, call.call_id, retry_key, call, cause, now, True))
+        self._insert(AbandonedCall(program, call.call_id, retry_key, call, cause, True))
         if not program.is_live:
             self._renew_program(program, now)
 
-    def restore_program(
-        self, program: Program, records: list[AbandonmentRecord], now: float
-    ) -> None:
-        """Abandon the calls of a program that has a new owner. Their retry windows restart."""
+    def confirm_departure(self, call: OpenCall) -> None:
+        """Shorten the timeout of an abandoned call whose gateway reports that the client left."""
+        entry = self._find_entry(call)
+        if entry is not None and entry.cause is not Abandonment.CLIENT_LEFT:
+            self._remove(entry)
+            entry.cause = Abandonment.CLIENT_LEFT
+            self._insert(entry)
+
+    def restore_program(self, program: Program, records: list[AbandonmentRecord]) -> None:
+        """Abandon the calls of a program that has a new owner. Their timeouts restart."""
         claimable_tick = self._tick_count + RESEND_WINDOW_TICKS
         open_records = (
             AbandonmentRecord(call_id, call.record.retry_key, needs_marked_retry=True)
@@ -118,8 +134,7 @@ class AbandonedCalls:
                 call_id,
                 record.retry_key,
                 program.open_calls.get(call_id) or decode_summary(program.history[call_id]),
-                Abandonment.GATEWAY_LOST,
-                now,
+                min(Abandonment, key=lambda cause: abs(cause.value - record.timeout_s)),
                 record.needs_marked_retry,
                 first_claimable_tick=claimable_tick if record.needs_marked_retry else 0,
             )
@@ -127,7 +142,7 @@ class AbandonedCalls:
 
     def discard(self, tenant: str, program_id: str, call_id: str) -> None:
         """Forget the call, because a request receives its result or it will have none."""
-        self._discard_sent_result((tenant, program_id, call_id))
+        self._end_delivery((tenant, program_id, call_id), sends_result=True)
         if self._by_call and (entry := self._by_call.get((tenant, program_id, call_id))):
             self._remove(entry)
 
@@ -138,129 +153,152 @@ class AbandonedCalls:
             self.discard(program.tenant, program.program_id, call_id)
         program.abandonments = records
 
-    def record_sent_result(self, call: OpenCall, summary: CallSummary, commit_number: int) -> None:
-        """Remember that commit `commit_number` sends the result to the only waiter of `call`."""
-        if len(call.waiters) == 1 and not call.polls and summary.status != "cancelled":
-            [waiter], retry_key, cause = (
-                call.waiters,
-                call.record.retry_key,
-                Abandonment.CLIENT_LEFT,
-            )
+    def record_result(self, call: OpenCall, summary: CallSummary) -> None:
+        """Keep a completed or failed call for a retry, until its only waiter has the result."""
+        if entry := self._find_entry(call):
+            self._remove(entry)
+        if summary.status == "cancelled":
+            return
+        if entry is not None:
+            entry.call = summary
+            self._insert(entry)
+        elif len(call.waiters) == 1 and not call.polls:
+            [waiter], retry_key = call.waiters, call.record.retry_key
+            cause, needs_mark = Abandonment.CLIENT_LEFT, _was_previewed(call)
             entry = AbandonedCall(
-                call.program, summary.call_id, retry_key, summary, cause, 0.0, _was_previewed(call)
+                call.program, summary.call_id, retry_key, summary, cause, needs_mark
             )
-            self.record_recipient(entry, waiter, commit_number)
+            self._start_delivery(entry, waiter, needs_probe=True)
 
-    def record_recipient(self, entry: AbandonedCall, waiter: Waiter, commit_number: int) -> None:
-        """Abandon the final call of `entry` if `waiter` leaves before it has the result."""
-        key = (entry.program.tenant, entry.program.program_id, entry.call_id)
-        self._recipients[waiter.peer, waiter.request_id] = (commit_number, key)
-        entry.program.sent_result_count += 1
-        self._sent_results[key] = entry
+    def record_resend(self, program: Program, call_id: str, waiter: Waiter) -> None:
+        """Keep an unreceived result for a retry, until `waiter`, its request's resend, has it."""
+        key = (program.tenant, program.program_id, call_id)
+        if sent := self._sent_results.get(key):
+            self._start_delivery(sent[0], waiter, needs_probe=False)
+        elif entry := self._by_call.get(key):
+            self._remove(entry)
+            self._start_delivery(entry, waiter, needs_probe=False)
 
     def remove_request(self, peer: int, request_id: int, cause: Abandonment, now: float) -> None:
-        """Drop a held retry, or keep the result that was sent to the request for a retry."""
-        self._held_retries.pop((peer, request_id), None)
-        recipient = self._recipients.pop((peer, request_id), None)
-        if recipient and (entry := self._sent_results.get(recipient[1])):
-            entry.cause, entry.abandoned_at = cause, now
+        """Keep the result that was on its way to the request for a retry."""
+        if delivery := self.deliveries.by_request.get((peer, request_id)):
+            entry, _ = self._sent_results[delivery.call_key]
             entry.needs_marked_retry |= cause is not Abandonment.CLIENT_LEFT
             self._insert(entry)
             if not entry.program.is_live:
                 self._renew_program(entry.program, now)
-            self._discard_sent_result(recipient[1])
+            self._end_delivery(delivery.call_key, sends_result=False)
 
-    def remove_peer(self, peer: int, completed_number: int, now: float) -> None:
-        """Drop the closed connection's retries, and keep the results that cannot have left."""
-        self._held_retries = {k: v for k, v in self._held_retries.items() if k[0] != peer}
-        for (result_peer, request_id), (commit_number, _) in list(self._recipients.items()):
-            if result_peer == peer and commit_number > completed_number:
-                self.remove_request(peer, request_id, Abandonment.GATEWAY_LOST, now)
+    def remove_peer(self, peer: int, now: float) -> None:
+        """Keep the results that have not left for the closed connection."""
+        for delivery in list(self.deliveries.by_request.values()):
+            if delivery.peer == peer and delivery.is_sent:
+                self._end_delivery(delivery.call_key, sends_result=False)
+            elif delivery.peer == peer:
+                self.remove_request(peer, delivery.request_id, Abandonment.GATEWAY_LOST, now)
 
-    def expire_sent_results(self, completed_number: int) -> None:
-        """Forget the results that had already left at the previous call of this method."""
-        recipients = self._recipients
-        while recipients and next(iter(recipients.values()))[0] <= self._released_number:
-            _, (_, key) = recipients.popitem(last=False)
-            self._discard_sent_result(key)
-        self._released_number = completed_number
+    def select_messages(self, messages: Messages, now: float) -> Messages:
+        """Every message of the shard passes this. See `Deliveries`."""
+        messages, failed = self.deliveries.select_messages(messages)
+        for delivery in failed:
+            self.remove_request(delivery.peer, delivery.request_id, Abandonment.CLIENT_LEFT, now)
+        return messages
+
+    def tick(self, elapsed_wall_s: float, is_reachable: bool, now: float) -> None:
+        """A retry needs a gateway, and commits that complete."""
+        in_flight, previous_number = self._commits.in_flight, self._pending_number
+        self._tick_count += 1
+        self._pending_number = in_flight[0].number if in_flight else None
+        if is_reachable and not (in_flight and self._pending_number == previous_number):
+            self.clock_s += min(elapsed_wall_s, MAX_TICK_S)
+        for delivery in self.deliveries.take_expired():
+            if self.deliveries.by_request.get((delivery.peer, delivery.request_id)) is delivery:
+                self._end_delivery(delivery.call_key, sends_result=False)
+        for delivery in self.deliveries.list_overdue():
+            self.remove_request(delivery.peer, delivery.request_id, Abandonment.GATEWAY_LOST, now)
+            self._commits.add_reply(delivery.peer, Redirect(delivery.request_id, map_version=-1))
 
     def get_abandonment_time(self, call: OpenCall) -> float:
-        """Return infinity if `call` is not abandoned."""
-        program = call.program
-        entry = self._by_call.get((program.tenant, program.program_id, call.record.call_id))
-        return math.inf if entry is None else entry.abandoned_at
-
-    def record_result(self, call: OpenCall, summary: CallSummary) -> None:
-        """Keep a completed or failed call for its retry, which does not join a cancelled one."""
-        entry = self._by_call.get((call.program.tenant, call.program.program_id, summary.call_id))
-        if entry is None:
-            return
-        if summary.status != "cancelled":
-            entry.call = summary
-            del self._open_calls[entry.cause][entry]
-        else:
-            self._remove(entry)
+        """Return a value of `clock_s`, or infinity if `call` is not abandoned."""
+        entry = self._find_entry(call)
+        return math.inf if entry is None else entry.started_s
 
     def find_live_program(self, tenant: str, retry_key: bytes, is_retry: bool) -> Program | None:
         """Return the program of the call that a request would claim, now or after a hold."""
         entry = self._find_claimable(tenant, retry_key, is_retry)
         return entry.program if entry else None
 
-    def hold_retry(self, peer: int, request: Submit) -> bool:
-        """Hold `request` and return true if the call that it repeats can still have a client."""
-        if must_wait := self._must_wait(request):
-            # A resend through another connection can overtake it.
-            held = msgspec.structs.replace(request, is_first_send=False)
-            self._held_retries[peer, request.request_id] = held
-        return must_wait
-
-    def release_retries(self) -> list[tuple[int, Submit]]:
-        """Count a tick, and return each retry that need not wait any more, with its peer."""
-        self._tick_count += 1
-        keys = [key for key, request in self._held_retries.items() if not self._must_wait(request)]
-        return [(key[0], self._held_retries.pop(key)) for key in keys]
-
-    def claim(self, request: Submit) -> AbandonedCall | None:
-        """Remove and return the most recently abandoned call that `request` repeats, if any."""
-        entry = self._find_repeated_call(request)
-        if entry is not None:
-            self._remove(entry)
-            entry.program.record.claimants[entry.call_id] = request.call_id
-        return entry
-
-    def take_expired(self, now: float) -> list[OpenCall]:
-        """Forget the calls that no retry has claimed in time, and return the open ones."""
-        expired_calls = []
-        for cause, open_calls in self._open_calls.items():
-            timeout_s = cause.value
-            while open_calls and self._get_age_s(entry := next(iter(open_calls)), now) >= timeout_s:
-                expired_calls.append(open_calls[entry])
-                self._remove(entry)
-        entries = self._by_call.values()
-        while entries and self._get_age_s(entry := next(iter(entries)), now) >= RETRY_WINDOW_S:
-            self._remove(entry)
-        return expired_calls
-
-    def _get_age_s(self, entry: AbandonedCall, now: float) -> float:
-        return (now - entry.abandoned_at) / self._time_scale
-
-    def _must_wait(self, request: Submit) -> bool:
+    def must_wait(self, request: Submit) -> bool:
+        """Return whether a gateway can still resend or report the call that `request` repeats."""
         entry = self._find_repeated_call(request)
         if entry is None:
             return request.is_retry and self._tick_count < self._first_retry_tick
         return self._tick_count < entry.first_claimable_tick
 
-    def _discard_sent_result(self, key: tuple[str, str, str]) -> None:
-        if (entry := self._sent_results.pop(key, None)) is not None:
-            entry.program.sent_result_count -= 1
-            self._forget_if_unused(entry.program)
+    def claim(self, request: Submit, waiter: Waiter) -> AbandonedCall | None:
+        """Remove and return the most recently abandoned call that `request` repeats, if any."""
+        entry = self._find_repeated_call(request)
+        if entry is None:
+            return None
+        self._remove(entry)
+        program, call_id = entry.program, entry.call_id
+        program.record.claimants[call_id] = request.call_id
+        if isinstance(entry.call, CallSummary):
+            entry.retry_key = request.retry_key
+            self._start_delivery(entry, waiter, needs_probe=False)
+            # The gateway does not know the call yet, so it sends the next owner this `Submit`.
+            claim_key = _build_claim_key(request)
+            program.abandonments[call_id] = AbandonmentRecord(call_id, claim_key, True)
+        return entry
+
+    def take_expired(self) -> list[OpenCall]:
+        """Forget the calls that no retry has claimed in time, and return the open ones."""
+        expired_calls = []
+        for cause, open_calls in self._open_calls.items():
+            while open_calls and self._get_age_s(entry := next(iter(open_calls))) >= cause.value:
+                expired_calls.append(open_calls[entry])
+                self._remove(entry)
+        entries = self._final_calls
+        while entries and self._get_age_s(entry := next(iter(entries))) >= RETRY_WINDOW_S:
+            self._remove(entry)
+        return expired_calls
+
+    def _get_age_s(self, entry: AbandonedCall) -> float:
+        return self.clock_s - entry.started_s
+
+    def _find_entry(self, call: OpenCall) -> AbandonedCall | None:
+        program = call.program
+        return self._by_call.get((program.tenant, program.program_id, call.record.call_id))
+
+    def _start_delivery(self, entry: AbandonedCall, waiter: Waiter, needs_probe: bool) -> None:
+        key = entry.get_key()
+        entry.program.sent_result_count += 1
+        if previous := self.deliveries.by_request.get((waiter.peer, waiter.request_id)):
+            self._end_delivery(previous.call_key, sends_result=True)  # The network repeated it.
+        self._end_delivery(key, sends_result=True)
+        delivery = Delivery(waiter.peer, waiter.request_id, key, needs_probe)
+        self._sent_results[key] = entry, delivery
+        self.deliveries.add_delivery(delivery, (entry.program.tenant, entry.retry_key))
+
+    def _end_delivery(self, key: CallKey, sends_result: bool) -> None:
+        if (sent := self._sent_results.pop(key, None)) is None:
+            return
+        entry, delivery = sent
+        self.deliveries.remove_delivery(delivery, sends_result)
+        program = entry.program
+        if key not in self._by_call and entry.call_id in program.abandonments:  # See `claim`.
+            del program.abandonments[entry.call_id]
+            self._commits.mark_changed(program)
+        program.sent_result_count -= 1
+        self._forget_if_unused(program)
 
     def _find_repeated_call(self, request: Submit) -> AbandonedCall | None:
         """The resend of the request that a call has lost needs no mark, since it has the same ID.
 
         The ID of the call is longer if the gateway has bound it to a root.
         """
+        if entry := self._find_claimable(request.tenant, _build_claim_key(request), is_retry=True):
+            return entry
         entry = self._find_claimable(request.tenant, request.retry_key, is_retry=True)
         if entry is None or request.is_retry or not entry.needs_marked_retry:
             return entry
@@ -278,30 +316,36 @@ class AbandonedCalls:
 
     def _insert(self, entry: AbandonedCall) -> None:
         program, call_id = entry.program, entry.call_id
-        if (
-            self._by_call.setdefault((program.tenant, program.program_id, call_id), entry)
-            is not entry
-        ):
+        if self._by_call.setdefault(entry.get_key(), entry) is not entry:
             return
-        self._by_retry_key.setdefault((program.tenant, entry.retry_key), OrderedDict())[entry] = (
-            None
-        )
+        entry.started_s = self.clock_s
+        retry_key = program.tenant, entry.retry_key
+        self._by_retry_key.setdefault(retry_key, OrderedDict())[entry] = None
         if isinstance(entry.call, OpenCall):
             self._open_calls[entry.cause][entry] = entry.call
-        record = AbandonmentRecord(call_id, entry.retry_key, entry.needs_marked_retry)
-        program.abandonments[call_id] = record
+        else:
+            self._final_calls[entry] = entry.call
+        program.abandonments[call_id] = AbandonmentRecord(
+            call_id, entry.retry_key, entry.needs_marked_retry, entry.cause.value
+        )
         self._commits.mark_changed(program)
 
     def _remove(self, entry: AbandonedCall) -> None:
         program = entry.program
-        del self._by_call[program.tenant, program.program_id, entry.call_id]
+        del self._by_call[entry.get_key()]
         self._open_calls[entry.cause].pop(entry, None)
+        self._final_calls.pop(entry, None)
         entries = self._by_retry_key[program.tenant, entry.retry_key]
         del entries[entry]
         if not entries:
             del self._by_retry_key[program.tenant, entry.retry_key]
         program.abandonments.pop(entry.call_id, None)
         self._commits.mark_changed(program)
+
+
+def _build_claim_key(request: Submit) -> bytes:
+    """Return the retry key under which only a resend of `request` finds the result it claimed."""
+    return request.call_id.encode()
 
 
 def _was_previewed(call: OpenCall) -> bool:

@@ -41,7 +41,7 @@ class HostPrompts:
         self._sent: dict[str, dict[HostLink, _SentPrompts]] = {}
         """By the key of a live program."""
 
-    def attach_prompt(self, call: OpenCall, link: HostLink, dispatch: Dispatch, now: float) -> None:
+    def attach_prompt(self, call: OpenCall, link: HostLink, dispatch: Dispatch) -> None:
         """Attach the text if the commit of `dispatch` has it, which saves a `GetPrompt`."""
         program, record = call.program, call.record
         by_link = self._sent.setdefault(program.key, {})
@@ -53,7 +53,7 @@ class HostPrompts:
             if self._commits.reserve_attachment(measure_parts(parts)):
                 _set_parts(dispatch, attempt_ids.get(base_id or "", 0), parts)
         elif record.is_volatile:
-            self._volatile_prompts.request_prompt(call, now)
+            self._volatile_prompts.request_prompt(call)
         else:
             ancestor_ids = (ancestor.call_id for ancestor, _ in iterate_ancestors(program, record))
             base_id = next(filter(attempt_ids.__contains__, ancestor_ids), None)

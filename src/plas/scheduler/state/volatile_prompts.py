@@ -8,7 +8,7 @@ eviction are all just misses. See journal/volatile-prompts.md.
 import msgspec
 
 from plas.protocol.calls import Error, Prompt, PromptNeeded, PromptPart
-from plas.scheduler.state.abandoned import RETRY_WINDOW_S, AbandonedCalls
+from plas.scheduler.state.abandoned import AbandonedCalls, Abandonment
 from plas.scheduler.state.commits import CommitQueue
 from plas.scheduler.state.entities import Attempt, OpenCall, Waiter
 from plas.scheduler.state.prompt_cache import PromptCache, measure_parts
@@ -16,11 +16,13 @@ from plas.scheduler.state.prompt_cache import PromptCache, measure_parts
 SUPPLY_TIMEOUT_S = 10.0
 """Wall seconds for which an attempt can occupy its engine without a prompt. They count from the
 call's abandonment, if that is earlier, so a queue of such calls blocks an engine only once.
-The call then waits without an attempt, until `RETRY_WINDOW_S` have passed."""
+The call then waits without an attempt, until a gateway supplies the prompt."""
+PROMPT_TIMEOUT_S = Abandonment.GATEWAY_SILENT.value
+"""This ends a call for which only requests without its prompt wait, such as native polls."""
 
 
 class _Miss(msgspec.Struct, gc=False):
-    started_at: float
+    started_s: float
     commit_number: int
     """The commit that releases the first `PromptNeeded`. The timeout starts after it."""
     readers: list[Waiter] = []
@@ -28,28 +30,25 @@ class _Miss(msgspec.Struct, gc=False):
 
 
 class VolatilePrompts:
-    """Times are model seconds."""
+    """Times are those of `AbandonedCalls.clock_s`, which omits outages."""
 
-    def __init__(
-        self, commits: CommitQueue, cache: PromptCache, abandoned: AbandonedCalls, time_scale: float
-    ) -> None:
+    def __init__(self, commits: CommitQueue, cache: PromptCache, abandoned: AbandonedCalls) -> None:
         self._cache = cache
         self._commits = commits
         self._abandoned = abandoned
-        self._time_scale = time_scale
         self._misses: dict[OpenCall, _Miss] = {}
 
-    def read_prompt(self, call: OpenCall, reader: Waiter, now: float) -> None:
+    def read_prompt(self, call: OpenCall, reader: Waiter) -> None:
         """Answer a `GetPrompt` now, or once a gateway has supplied the text."""
         if (cached := self._cache.find_parts(call)) is not None:
             self._send_prompt(reader, cached[1])
         else:
-            self.request_prompt(call, now)
+            self.request_prompt(call)
             self._misses[call].readers.append(reader)
 
-    def request_prompt(self, call: OpenCall, now: float) -> None:
+    def request_prompt(self, call: OpenCall) -> None:
         if call not in self._misses:
-            self._misses[call] = _Miss(now, self._commits.transaction.number)
+            self._misses[call] = _Miss(self._abandoned.clock_s, self._commits.transaction.number)
             for waiter in call.waiters:
                 self.request_if_missing(call, waiter)
 
@@ -65,18 +64,17 @@ class VolatilePrompts:
             for reader in miss.readers:
                 self._send_prompt(reader, [PromptPart(content, None)])
 
-    def take_expired(self, now: float) -> list[OpenCall]:
+    def take_expired(self) -> list[OpenCall]:
         """End the misses of closed calls, and return the calls whose text has not come in time."""
-        expired_calls = []
+        expired_calls, clock_s = [], self._abandoned.clock_s
         for call, miss in list(self._misses.items()):
             program, call_id = call.program, call.record.call_id
             if program.is_live and program.open_calls.get(call_id) is call:
                 if miss.commit_number > self._commits.completed_number:
-                    miss.started_at = now
-                started_at = min(miss.started_at, self._abandoned.get_abandonment_time(call))
-                elapsed_s = (now - started_at) / self._time_scale
-                call.awaits_prompt |= elapsed_s >= SUPPLY_TIMEOUT_S
-                if elapsed_s < RETRY_WINDOW_S:
+                    miss.started_s = clock_s
+                started_s = min(miss.started_s, self._abandoned.get_abandonment_time(call))
+                call.awaits_prompt |= clock_s - started_s >= SUPPLY_TIMEOUT_S
+                if clock_s - started_s < PROMPT_TIMEOUT_S:
                     continue
                 expired_calls.append(call)
             del self._misses[call]

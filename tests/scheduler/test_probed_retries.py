@@ -1,0 +1,130 @@
+"""Retries of calls without an ID whose first request is not yet known to be gone."""
+
+import random
+
+import pytest
+
+from plas.protocol import calls
+from plas.protocol.engines import Dispatch
+from plas.protocol.moves import Redirect
+from tests.scheduler import shard_harness
+from tests.scheduler.test_retries import submit
+from tests.scheduler.test_undelivered_results import get_call_id, resend
+
+FIRST_PEER, SECOND_PEER = 100, 101
+
+
+class Gateways:
+    """Sends requests through several peers, and stands in for the driver's part in probes."""
+
+    def __init__(self, harness, monkeypatch):
+        self._harness, self._monkeypatch = harness, monkeypatch
+        self._numbers = {}
+        harness.shard.probes.is_enabled = True
+
+    def select_peer(self, peer):
+        self._monkeypatch.setattr(shard_harness, "GATEWAY_PEER", peer)
+
+    def submit(self, peer, call_id, **fields):
+        self.select_peer(peer)
+        return submit(self._harness, call_id, **fields)
+
+    def unsubscribe(self, peer, replies):
+        self.select_peer(peer)
+        self._harness.unsubscribe(replies)
+
+    def answer_probes(self, peer):
+        harness, probes = self._harness, self._harness.shard.probes
+        self._numbers.update(probes.take_requests())
+        probes.record_answer(peer, self._numbers.get(peer, -1))
+        harness.shard.release_probed_retries(harness.now)
+        harness.commit()
+
+    def advance(self, tick_count):
+        for _ in range(tick_count):
+            self._harness.shard.probes.count_tick()
+            self._harness.advance(0.25, self._harness.host)
+
+
+@pytest.fixture
+def gateways(harness, monkeypatch):
+    return Gateways(harness, monkeypatch)
+
+
+@pytest.mark.parametrize("has_left", [False, True])
+def test_retry_waits_for_the_answer_of_the_first_gateway(gateways, has_left):
+    first = gateways.submit(FIRST_PEER, "first")
+    retry = gateways.submit(SECOND_PEER, "retry", is_retry=True)
+    assert retry == []
+    if has_left:
+        gateways.unsubscribe(FIRST_PEER, first)
+    gateways.answer_probes(FIRST_PEER)
+    assert get_call_id(retry[0]) == ("first" if has_left else "retry")
+    assert [type(reply) for reply in first] == [calls.Admitted]
+
+
+@pytest.mark.parametrize("fields", [{}, {"is_retry": True, "retry_key": b"other body"}])
+def test_other_requests_wait_for_no_probe(gateways, fields):
+    gateways.submit(FIRST_PEER, "first")
+    assert get_call_id(gateways.submit(SECOND_PEER, "other", **fields)[0]) == "other"
+
+
+@pytest.mark.parametrize("ends", ["before", "meanwhile", "after"])
+def test_one_retry_takes_the_call_of_a_gateway_that_does_not_answer(harness, gateways, ends):
+    first = gateways.submit(FIRST_PEER, "first")
+    if ends == "before":
+        harness.host.complete_next()
+    retries = [gateways.submit(SECOND_PEER, name, is_retry=True) for name in ("retry", "other")]
+    if ends == "meanwhile":
+        harness.host.complete_next()
+    gateways.advance(6)
+    assert [get_call_id(replies[0]) for replies in retries] == ["first", "other"]
+    gateways.answer_probes(FIRST_PEER)
+    assert [type(reply) for reply in first] == [calls.Admitted, Redirect]
+    assert resend(harness, "first")[0].code == "call_claimed"
+
+
+@pytest.mark.parametrize("has_answered", [False, True])
+def test_result_leaves_only_for_a_gateway_that_has_answered(harness, gateways, has_answered):
+    first = gateways.submit(FIRST_PEER, "first")
+    harness.host.complete_next()
+    if has_answered:
+        gateways.answer_probes(FIRST_PEER)
+    assert (type(first[-1]) is calls.CallState) == has_answered
+    harness.shard.handle_disconnect(FIRST_PEER)
+    retry = gateways.submit(SECOND_PEER, "retry", is_retry=True)
+    assert get_call_id(retry[0]) == ("retry" if has_answered else "first")
+
+
+def test_deletion_releases_a_withheld_result(harness, gateways):
+    first = gateways.submit(FIRST_PEER, "first")
+    harness.host.complete_next()
+    harness.send(calls.DeleteProgram)
+    assert first[-1].call.status == "completed"
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_each_client_gets_its_own_sample_from_one_run(harness, gateways, seed):
+    """Each client times out once at a stopped gateway, or stays at a running one."""
+    generator, client_count = random.Random(seed), 6
+    peers = [generator.choice([FIRST_PEER, SECOND_PEER]) for _ in range(client_count)]
+    requests = [gateways.submit(peer, f"c{index}") for index, peer in enumerate(peers)]
+    pending = [index for index, peer in enumerate(peers) if peer == FIRST_PEER]
+    dispatches = harness.host.take_commands(Dispatch)
+    while pending or dispatches:
+        action = generator.randrange(3)
+        if action == 0 and pending:
+            index = pending.pop()
+            requests[index] = gateways.submit(SECOND_PEER, f"retry{index}", is_retry=True)
+        elif action == 1 and dispatches:
+            dispatch = dispatches.pop(generator.randrange(len(dispatches)))
+            harness.host.report(shard_harness.build_finished(dispatch))
+        else:
+            gateways.advance(1)
+        gateways.answer_probes(SECOND_PEER)
+    for _ in range(8):
+        gateways.advance(1)
+        gateways.answer_probes(SECOND_PEER)
+    call_ids = sorted(replies[-1].call.call_id for replies in requests)
+    assert call_ids == [f"c{index}" for index in range(client_count)]
+    assert not harness.host.take_commands(Dispatch)
