@@ -19,6 +19,7 @@ class Engine:
     context_tokens: int = 1000
     is_server: bool = False
     variants: tuple = ()
+    is_context_assumed: bool = False
 
 
 class FleetModel:
@@ -70,6 +71,7 @@ class FleetModel:
                 item = AttachedEngine(
                     name, f"host-{engine.cell}", *fields, shard != engine.shards[0], engine.variants
                 )
+                item.is_context_assumed = engine.is_context_assumed
                 pools[shard].engines.append(item)
         return LoadReport([ShardReport(shard, {MODEL: pool}) for shard, pool in pools.items()])
 

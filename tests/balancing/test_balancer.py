@@ -45,6 +45,14 @@ def test_every_shard_gets_the_longest_context():
     assert fleet.engines["engine-5"].shards == [(2, 0), (0, 0), (1, 0)]
 
 
+def test_server_without_a_stated_context_does_not_replace_the_longest_stated_one():
+    fleet = build_fleet(1, 0)
+    fleet.add_engines((1, 0), 1, context_tokens=8000, is_context_assumed=True)
+    fleet.run_for(2)
+    assert fleet.count_loans() == 2
+    assert not fleet.run_for(SETTLE_S)
+
+
 def test_shard_has_the_engines_of_a_variant_for_as_long_as_it_needs_them():
     fleet = build_fleet(3, 0)
     fleet.add_engines((1, 0), 3, variants=("sql",))

@@ -8,6 +8,17 @@ from plas.protocol.balancing import AttachedEngine, Order, PoolReport
 from plas.protocol.slots import ShardAddress
 
 
+def _group_longest_engines(engines: list[AttachedEngine]) -> list[dict[str, AttachedEngine]]:
+    """Return the engines with the longest stated context, and those that can have a longer one."""
+    stated = [item for item in engines if not item.is_context_assumed]
+    tokens = max((item.context_tokens for item in stated), default=0)
+    groups = (
+        {item.name: item for item in stated if item.context_tokens == tokens},
+        {item.name: item for item in engines if item.context_tokens > tokens},
+    )
+    return [group for group in groups if group]
+
+
 class Allocation:
     """The reported state, which a plan changes order by order.
 
@@ -36,6 +47,8 @@ class Allocation:
                 self._attach_engine(engine.name, shard, not engine.is_borrowed)
         self.context_tokens = max((e.context_tokens for e in self.engines.values()), default=0)
         """The longest context of all engines."""
+        self.longest_groups = _group_longest_engines(list(self.engines.values()))
+        """A shard needs an engine of each, because any of them can hold the longest prompt."""
         by_context = sorted(self.engines.values(), key=attrgetter("context_tokens"))
         self.variants = {name: item.context_tokens for item in by_context for name in item.variants}
         """The `ModelSummary.variants`."""
@@ -72,7 +85,8 @@ class Allocation:
             self.counts_batch = False
 
     def has_longest_context(self, shard: ShardAddress) -> bool:
-        return bool(self._list_names(shard, self.context_tokens))
+        names = self.names_by_shard[shard]
+        return all(not group.keys().isdisjoint(names) for group in self.longest_groups)
 
     def list_lacking_variants(self, shard: ShardAddress) -> dict[str, int]:
         """Return each variant for which the shard needs an engine, with its minimum context."""

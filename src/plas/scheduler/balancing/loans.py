@@ -26,12 +26,13 @@ CanReach = Callable[[AttachedEngine, ShardAddress], bool]
 
 def lend_missing_engines(allocation: Allocation, can_reach: CanReach) -> None:
     """Give each shard an engine with the longest context, so that it can run every call."""
-    shards = [s for s in allocation.names_by_shard if not allocation.has_longest_context(s)]
-    engines = allocation.engines.values() if shards else ()
-    candidates = [item for item in engines if item.context_tokens == allocation.context_tokens]
-    loads = {item.name: allocation.compute_load(item.name) for item in candidates}
-    for shard in shards:
-        _lend_best_engine(allocation, shard, candidates, loads.__getitem__, can_reach)
+    for group in allocation.longest_groups:
+        names_by_shard = allocation.names_by_shard.items()
+        shards = [shard for shard, names in names_by_shard if group.keys().isdisjoint(names)]
+        candidates = list(group.values()) if shards else []
+        loads = {item.name: allocation.compute_load(item.name) for item in candidates}
+        for shard in shards:
+            _lend_best_engine(allocation, shard, candidates, loads.__getitem__, can_reach)
 
 
 def lend_variant_engines(allocation: Allocation, can_reach: CanReach) -> None:

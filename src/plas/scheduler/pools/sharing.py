@@ -113,6 +113,7 @@ class EngineSharing:
             spec.is_server,
             engine.share.is_borrowed,
             spec.variants,
+            spec.is_server and spec.context_tokens is None,
         )
 
     def _get_context_tokens(self, engine: EngineHandle) -> int:
