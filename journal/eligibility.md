@@ -35,4 +35,21 @@ parameter for a variant or an output, so unrestricted calls get the same figure,
 ## What the seeded test found
 
 `tests/policy/random_fleet.py` checks that no call waits beside an idle engine. Its first 30 seeds failed twice: cached batch calls queued under
-their engine's name alone, so one for an adapter blocked others that could have gone elsewhere. With the requirement in that key, seeds 0 to 99 pass.
+their engine's name alone, so one for an adapter blocked others that could have gone elsewhere. Seeds 100 to 499 found two more faults, twice each. After a server with a new context
+length had joined, a call that it could take kept its former requirement behind a longer call; such a change now visits the queue once. And spare calls left an idle engine to a
+waiting call whose context was there, although that engine had dropped the call's adapter. Seeds 0 to 599 now pass.
+
+## Cost
+
+`plas simulate` on 16 engines and fresh seeds, 0.5.0 first. The machine was shared, so their durations are omitted.
+
+| Workload | Short programs' p99 slowdown | Mean completion time, s |
+|---|---|---|
+| `swing` at 0.60, seed 9101 | 2.51, 2.49 | 248, 248 |
+| `swing` at 0.60, seed 9102 | 2.57, 2.55 | 284, 283 |
+| Claude Code at 0.50 on `shared-cache-ssd`, stock engines, four periods, seed 9105 | 2.79, 2.79 | 782, 782 |
+| `rollouts`, seed 9103 | 2.74, 2.74 | 164, 164 |
+| `mixed-models`, seed 9103 | 2.59, 2.58 | 220, 220 |
+
+No program was rejected. The longest wait in `rollouts` rose from 27 to 42 s, and the others stayed within 1%. In three simultaneous pairs of runs of `swing` on 4 engines,
+the simulator took 1.1 to 2.7% more CPU time, which includes the other changes of this release up to then.

@@ -38,7 +38,7 @@ def build_narrow_fleet(kind, other_count):
     return fleet, call_fields | {"service_us": LONG_PROGRAM_US}
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", [*range(8), 201, 462])
 def test_no_call_waits_beside_an_idle_engine_or_runs_on_a_wrong_one(seed):
     counts = RandomFleet(seed).run()
     assert all(counts[name] for name in ("FOREGROUND", "EXCESS", "BATCH", "restricted"))

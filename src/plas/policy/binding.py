@@ -66,6 +66,8 @@ class CallBinder:
         self._monitor = monitor
         self._spare_placement = spare_placement
         self._overdue_wait_s = compute_overdue_wait_s(settings)
+        self._index = pool.index
+        """That of the last pass."""
         self._timed_out_call: OpenCall | None = None
         """A call whose attempt has ended past the threshold. `place_arrival` follows."""
 
@@ -122,8 +124,10 @@ class CallBinder:
         self._contexts.bind_call(call, load, priority_class)
 
     def serve_queues(self, now: float) -> None:
-        self._serve_promotions(now)
         self._queue.restore_skipped_calls(now)
+        if self._index is not self._pool.index:
+            self._apply_index()
+        self._serve_promotions(now)
         while (call := self._queue.get_expired_call(now)) is not None:
             self._requeue_call(call, self._update_priority(call, FOREGROUND, now), now)
         for priority_class in filter(self._queue.has_calls, PriorityClass):
@@ -184,6 +188,16 @@ class CallBinder:
         if queued_class is BACKGROUND and priority.get_class() is FOREGROUND:
             return Priority(weight=priority.weight)
         return priority
+
+    def _apply_index(self) -> None:
+        """A call that a new context length suffices for must not wait behind longer calls."""
+        earlier, self._index = self._index, self._pool.index
+        if self._index.has_new_context_length(earlier):
+            self._promotions.update_requirements()
+            for call in self._queue.list_calls():
+                cached = self._contexts.find_cached_engine(call, get_program_state(call.member))
+                restriction = self._spare_placement.get_restriction(call, cached)
+                self._queue.update_restriction(call, restriction)
 
     def _serve_promotions(self, now: float) -> None:
         """Give each engine promoted calls as fast as it serves them in the worst case."""
@@ -272,7 +286,10 @@ class CallBinder:
         if self._queue.count_skipped_calls() >= max_count:
             return False
         if can_be_passed := self.placement.can_be_passed(call, priority, now):
-            self._queue.skip_call(call, cached)
+            is_awaited = (
+                cached is not None and cached.calls and self._pool.is_eligible(call, cached)
+            )
+            self._queue.skip_call(call, cached if is_awaited else None)
         return can_be_passed
 
     def _bind_call(

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Container
+from itertools import chain
 
 import msgspec
 
@@ -55,7 +56,7 @@ class CallQueue:
         self._skipped: dict[OpenCall, float] = {}
         """The keys of the calls that later ones can pass until `restore_skipped_calls`."""
         self._awaited_loads: set[EngineLoad | None] = set()
-        """The engines that cache the contexts of those calls."""
+        """The busy engines that cache the contexts of those calls, and could run them."""
         self._restored_at = -math.inf
 
     def add_call(
@@ -172,6 +173,12 @@ class CallQueue:
         if (spare_queue := self._spare_queues.get(priority_class)) is not None:
             return UNRESTRICTED in spare_queue.list_restrictions()
         return UNRESTRICTED in self._heaps[priority_class].heaps
+
+    def list_calls(self) -> list[OpenCall]:
+        """Return the calls that `get_first` can return."""
+        heaps = (heap for item in self._heaps.values() for heap in item.heaps.values())
+        spare_calls = (queue.list_calls() for queue in self._spare_queues.values())
+        return [*chain.from_iterable(heaps), *chain.from_iterable(spare_calls)]
 
     def list_requirements(self, last_class: PriorityClass) -> set[Requirement]:
         """Return those of the promoted calls, and of the queued calls up to `last_class`."""

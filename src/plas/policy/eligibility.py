@@ -82,6 +82,12 @@ def _list_offers(engines: Iterable[EngineT]) -> list[tuple[EngineT, float, tuple
     return [(item, get_context_length(item.spec), item.spec.variants) for item in engines]
 
 
+def _collect_lengths(
+    offers: list[tuple[EngineT, float, tuple[str, ...]]],
+) -> set[tuple[str, float]]:
+    return {(name, tokens) for _, tokens, variants in offers for name in ("", *variants)}
+
+
 class EngineGroup(Generic[EngineT]):
     """The engines that meet a requirement. It is empty only if the model has no engine."""
 
@@ -118,6 +124,12 @@ class EngineIndex(Generic[EngineT]):
         """Return whether each engine can take every call within `limit_tokens`."""
         lengths = self.all.context_lengths
         return self._has_equal_variants and (len(lengths) <= 1 or lengths[0] >= limit_tokens)
+
+    def has_new_context_length(self, earlier: "EngineIndex[EngineT]") -> bool:
+        """Return whether a requirement from `earlier` can be higher than its call now needs."""
+        return len(self.all.context_lengths) > 1 and not (
+            _collect_lengths(self._offers) <= _collect_lengths(earlier._offers)
+        )
 
     def get_requirement(self, call: OpenCall) -> Requirement:
         requirement, group = NO_REQUIREMENT, self.all

@@ -2,7 +2,7 @@
 
 import heapq
 import math
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterator
 from typing import Generic, TypeVar
 
 ItemT = TypeVar("ItemT")
@@ -22,6 +22,9 @@ class KeyedHeap(Generic[ItemT]):
 
     def __contains__(self, item: ItemT) -> bool:
         return item in self._entries
+
+    def __iter__(self) -> Iterator[ItemT]:
+        return iter(self._entries)
 
     def push(self, item: ItemT, key: float) -> None:
         """Add `item`, or replace its key."""

@@ -258,6 +258,18 @@ class PromotionQueue:
             if not self._waiting[requirement].by_call_wait:
                 del self._waiting[requirement]
 
+    def update_requirement(self, call: OpenCall) -> bool:
+        """Return whether `call` has moved, because the engines' context lengths have changed."""
+        if self._requirements[call] == self._pool.index.get_requirement(call):
+            return False
+        self.remove_call(call)
+        self.add_call(call)
+        return True
+
+    def update_requirements(self) -> None:
+        for call in list(self._requirements):
+            self.update_requirement(call)
+
     def select_call(self, free_loads: Set[EngineLoad], now: float) -> tuple[OpenCall, float] | None:
         """Return the next call for one of `free_loads`, and the engine time to reserve for it.
 
@@ -274,10 +286,8 @@ class PromotionQueue:
             if not firsts:
                 return None
             rank, _, call = min(firsts, key=lambda first: first[:2])
-            if self._requirements[call] == index.get_requirement(call):
+            if not self.update_requirement(call):
                 break
-            self.remove_call(call)  # The context lengths have changed.
-            self.add_call(call)
         context_tokens = call.prompt_tokens + call.record.output_tokens
         cost_s = costs.compute_cost_s(context_tokens)
         is_resumed = rank > 0 and call.record.output_tokens >= LONG_OUTPUT_TOKENS

@@ -37,6 +37,9 @@ class SpareQueue:
             if not self._heaps[group]:
                 del self._heaps[group]
 
+    def list_calls(self) -> list[OpenCall]:
+        return list(self._groups)
+
     def list_restrictions(self) -> list[Restriction]:
         return [restriction for _, restriction in self._heaps]
 
