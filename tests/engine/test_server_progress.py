@@ -100,7 +100,7 @@ def test_server_reports_whole_outputs_only_while_it_cannot_preempt():
     assert harness.list_reports(EngineStatus)[-1].blocked_s == 0
 
 
-@pytest.mark.xfail(strict=True, reason="a server cannot pause a stream, which keeps its slot")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a server cannot pause a stream")
 def test_promoted_call_gets_a_slot_while_streams_fill_the_server():
     harness = start_streams()
     harness.advance_time(PREEMPTION_DELAY_S)

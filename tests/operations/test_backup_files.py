@@ -57,7 +57,10 @@ def test_sqlite_backup_has_no_unused_space_from_before_its_redaction(
     "table",
     [
         "log WHERE instr(prompts, 'step 0')",
-        pytest.param("programs", marks=pytest.mark.xfail(strict=True, reason="tombstones remain")),
+        pytest.param(
+            "programs",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="tombstones remain"),
+        ),
     ],
 )
 def test_deleted_tenant_leaves_no_text_and_no_tombstone(start_cluster, table):

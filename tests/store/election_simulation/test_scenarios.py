@@ -100,7 +100,11 @@ def test_commits_survive_the_loss_of_a_disk_while_the_old_primary_copies_it():
     run_in_virtual_time(cluster.run(lose_source))
 
 
-@pytest.mark.xfail(strict=True, reason="A restarted member could have an old disk, so it waits")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesGroup(AssertionError),
+    reason="A restarted member could have an old disk, so it waits",
+)
 def test_commits_continue_after_an_unclean_restart_while_another_member_is_down():
     cluster = SimulatedCluster(0)
 
@@ -114,7 +118,11 @@ def test_commits_continue_after_an_unclean_restart_while_another_member_is_down(
     run_in_virtual_time(cluster.run(restart_second_member))
 
 
-@pytest.mark.xfail(strict=True, reason="Only the lost member can hold the last commits")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesGroup(AssertionError),
+    reason="Only the lost member can hold the last commits",
+)
 def test_commits_continue_after_a_crash_of_postgres_just_as_another_member_is_lost():
     cluster = SimulatedCluster(0)
 
@@ -142,7 +150,11 @@ def test_commits_continue_after_a_full_disk_on_the_standby_while_another_member_
     run_in_virtual_time(cluster.run(crash_etcd_and_postgres))
 
 
-@pytest.mark.xfail(strict=True, reason="etcd resumes on its data only under the same supervisor")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesGroup(AssertionError),
+    reason="etcd resumes on its data only under the same supervisor",
+)
 def test_commits_continue_after_a_restart_with_a_full_disk_while_another_member_is_down():
     cluster = SimulatedCluster(0)
     _, standby, stopped = cluster.members.values()
@@ -162,7 +174,11 @@ def test_commits_continue_after_a_restart_with_a_full_disk_while_another_member_
     run_in_virtual_time(cluster.run(restart_full_standby))
 
 
-@pytest.mark.xfail(strict=True, reason="That member can hold commits that an old disk lacks")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesGroup(AssertionError),
+    reason="That member can hold commits that an old disk lacks",
+)
 def test_commits_continue_after_a_power_loss_if_an_undamaged_member_cannot_start():
     cluster = SimulatedCluster(0)
 
@@ -178,7 +194,11 @@ def test_commits_continue_after_a_power_loss_if_an_undamaged_member_cannot_start
     run_in_virtual_time(cluster.run(restart_members))
 
 
-@pytest.mark.xfail(strict=True, reason="A member with an unconfirmed promotion needs both peers")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesGroup(AssertionError),
+    reason="A member with an unconfirmed promotion needs both peers",
+)
 def test_commits_continue_after_a_crash_during_a_promotion_while_another_member_is_down():
     cluster = SimulatedCluster(0)
     *databases, _ = (member.database for member in cluster.members.values())
@@ -196,7 +216,11 @@ def test_commits_continue_after_a_crash_during_a_promotion_while_another_member_
     run_in_virtual_time(cluster.run(crash_primary_and_candidate))
 
 
-@pytest.mark.xfail(strict=True, reason="A deposed primary has no vote until it has caught up")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesGroup(AssertionError),
+    reason="A deposed primary has no vote until it has caught up",
+)
 def test_commits_continue_if_the_primary_is_lost_just_after_its_predecessor_returns():
     cluster = SimulatedCluster(1)  # Half of the seeds show it.
 
