@@ -33,6 +33,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [call-index](call-index.md): one way to find an inferred program's call again.
 - [canonical-call-keys](canonical-call-keys.md): one call per ID in any JSON encoding, also across an upgrade.
 - [call-ownership](call-ownership.md): which shard can admit a call ID during a resize.
+- [retries-without-ids](retries-without-ids.md): when a retry joins a call, and why a result waits for a probe.
 - [late-changes](late-changes.md): changes that arrive after their resubmission.
 - [one-client](one-client.md): limits on what one client can cost the others.
 - [retention-clock](retention-clock.md): retention that omits outages.

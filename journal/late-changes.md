@@ -25,9 +25,24 @@ that owner's last eight announcements. The delay makes the stamp too early, whic
 need to agree, and the gateway needs no connection at the arrival. For the next owner, the log holds the retention clock
 at the last miss. That clock runs no faster than real time, so the error is again on the safe side.
 
+## Delays before the gateway
+
+0.5.0 dated a change when the gateway read it. It now takes the earliest time for which there is evidence:
+
+| Delay | Evidence |
+|---|---|
+| In a paused gateway's socket, also behind a proxy that keeps it open | The kernel's age of the last input, `tcpi_last_data_recv` |
+| Between a proxy and the gateway, or a proxy's resend | `X-Plas-Request-Time`, plus the second that HAProxy truncates |
+| In the network, if the client's close has arrived too | The change counts as 1,000 s old, the time for which Linux retransmits |
+
+An early date only turns a change into a 503 if its program has had a miss since, so a client can still send a deletion and
+close at once. A proxy whose clock is behind causes such 503s for that long after a miss.
+
 ## Limits
 
-- A delay before the gateway reads the request cannot be seen, nor can a suspension of its machine, which stops the monotonic clock.
+- If the network delays a direct client's request and delivers it before the client's close, the gateway gets the same
+  bytes at the same time as for a new request, which must take effect. Only the client can date it, as the SDK does.
+- A suspension of the gateway's machine stops the monotonic clock.
 - In a resize, each exported page has the age of its program's last miss. A change whose slot has moved in a resize that
   has since ended gets 503 from its gateway. The first version did that for any moved slot: plain cancellations then often
   got 503 during a resize, and a miss in the source was still unknown to a request that began at the target.

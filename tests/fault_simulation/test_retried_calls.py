@@ -95,6 +95,22 @@ def test_call_that_ends_during_a_pause_of_its_gateway_runs_once(start_fleet, is_
     check_single_runs(fleet, clients)
 
 
+@pytest.mark.parametrize("output_tokens", [40, 4000], ids=["ended", "running"])
+def test_retry_joins_its_call_beside_a_paused_gateway(start_fleet, output_tokens):
+    """The gateway is local to one cell, and remote to the other."""
+    fleet = start_fleet(cell_count=2)
+    fleet.gateway_cell = 0
+    clients = start_clients(fleet, 0, output_tokens)
+    fleet.simulation.run_for(0.3)
+    assert not clients.main_task.done()
+    for spec in fleet.list_specs(0, ["gateway"]):
+        fleet.processes[spec.name].pause(20)
+    fleet.simulation.run_for(2)
+    clients.kill()
+    fleet.gateway_cell = 1
+    check_single_runs(fleet, start_clients(fleet, 1, output_tokens))
+
+
 @pytest.mark.parametrize("has_program_id", [False, True])
 def test_retry_joins_its_call_after_gateway_and_scheduler_have_failed(start_fleet, has_program_id):
     fleet = start_fleet()

@@ -6,6 +6,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
+from plas.gateway.http import stalls
 from plas.protocol import calls
 from plas.protocol.moves import Redirect
 from plas.protocol.multiplex import Request, encode_frame
@@ -47,6 +48,28 @@ def test_change_has_the_time_at_which_it_was_read_before_a_pause(scripted):
     scripted.send("DELETE", "/v1/programs/late")
     request = scripted.owner.receive(calls.DeleteProgram)
     assert request.arrived_at <= time.monotonic() + offset_s - pause_s
+
+
+@pytest.mark.parametrize("delay", ["socket", "proxy", "network"])
+def test_change_is_dated_before_a_delay_on_its_way_to_the_gateway(scripted, delay):
+    """After a delay in the network, the client's close arrives with the request."""
+    offset_s = scripted.gateway.owners.cells.own_link.directory.get_owner(0).clock_offset_s
+    sent_at = time.monotonic()
+
+    def send_while_the_loop_is_blocked():
+        headers = {"X-Plas-Request-Time": str(time.time() - 30)} if delay == "proxy" else {}
+        request = scripted.send("DELETE", "/v1/programs/late", headers=headers)
+        queued_at = time.monotonic()
+        if delay == "network":
+            request.close()
+        time.sleep(0.3 if delay == "socket" else 0)
+        return queued_at
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(stalls, "MIN_STALL_S", 600)
+        queued_at = scripted.loop.call(send_while_the_loop_is_blocked)
+        arrived_at = scripted.owner.receive(calls.DeleteProgram).arrived_at
+    assert arrived_at - offset_s < (queued_at + 0.15 if delay == "socket" else sent_at - 20)
 
 
 def test_one_delayed_announcement_does_not_make_a_change_look_older(scripted):

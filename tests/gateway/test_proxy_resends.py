@@ -43,6 +43,13 @@ def test_retry_of_an_sdk_joins_under_a_new_request_id(http, server):
     assert response.json()["choices"][0]["message"]["content"] == "b"
 
 
+def test_request_ends_after_its_stated_timeout_although_no_close_arrives(scripted):
+    request = scripted.send("POST", CHAT, build_body("a"), {"x-stainless-read-timeout": "0.1"})
+    scripted.owner.send_call(submit := scripted.owner.receive(calls.Submit), "running")
+    assert scripted.owner.receive(calls.Unsubscribe).request_id == submit.request_id
+    assert request.read_error() == (503, "client_timeout")
+
+
 def test_resend_after_the_cancellation_of_its_call_is_retryable(scripted):
     request = scripted.send("POST", CHAT, build_body("a"), {"X-Plas-Request-Id": "5"})
     submit = scripted.owner.receive(calls.Submit)

@@ -3,6 +3,8 @@
 import json
 import time
 
+from msgspec.structs import replace
+
 from plas.bench.workload import write_workload
 from plas.client import CallRequest, Simulation
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
@@ -174,10 +176,11 @@ def test_reload_adds_retires_and_restores_simulated_models(fleet):
     fleet.start("[models.large]", names=[], options=["--engines=2"])
     assert fleet.reload(SIMULATED_MODELS).returncode == 0
     wait_until(lambda: fleet.send_chat("small").json().get("model") == "small")
-    open_call = CallRequest(build_messages(), simulation=Simulation(50_000), model="large")
+    open_call = CallRequest(build_messages(), simulation=Simulation(300), model="large")
     fleet.client.submit_call("p", "c0", open_call)
+    fleet.client.submit_call("p", "c1", replace(open_call, depends_on=["c0"]))
     assert fleet.reload('[models.small]\naliases = ["large"]').returncode == 0
-    assert "is retired" in fleet.client.wait_for_call("p", "c0").error
+    assert fleet.client.wait_for_call("p", "c1").status == "completed"
     assert fleet.send_chat("large", headers={"X-Program-Id": "p"}).json()["model"] == "small"
     fleet.start("[models.small]", names=[], options=["--engines=4"])
     assert fleet.client.get_cluster().engine_count == 4

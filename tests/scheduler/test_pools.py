@@ -110,9 +110,9 @@ def test_program_keeps_the_model_of_an_alias_until_it_is_retired(harness):
     harness.restart()
     assert harness.run_call("c1", "agent") == "large"
     harness.call("open", "agent")
-    harness.host.commands.clear()
     harness.set_models(ModelEntry("large", (), False, is_retired=True), new_model)
-    assert harness.get_call("open").error == "the model 'large' is retired"
+    harness.complete_all()
+    assert harness.get_call("open").status == "completed"
     assert harness.call("c0", "agent").call.model == "large"
     assert [harness.run_call(f"new{name}", name) for name in ("", "agent")] == ["small"] * 2
 

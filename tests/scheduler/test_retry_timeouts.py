@@ -75,7 +75,11 @@ def test_unsubscription_follows_a_resend_to_the_program_of_its_call(harness, has
         patch.setattr(harness, "commit", lambda: None)
         harness.program_id = f"program-first{SUCCESSOR_SEPARATOR}next"
         fields = {"retry_key": b"body", "is_inferred": True, "wait": calls.Wait.FINAL}
-        harness.unsubscribe(harness.submit("first", **fields))
+        replies, successor_id = harness.submit("first", **fields), harness.program_id
+        harness.program_id = "program-first"  # This lookup makes the resend wait there too.
+        harness.submit("unknown", is_inferred=True, is_lookup=True)
+        harness.program_id = successor_id
+        harness.unsubscribe(replies)
     harness.commit()
     assert harness.shard.waiters.count == 0
     assert get_call_id(submit(harness, "retry", is_retry=True)[0]) == "first"

@@ -15,8 +15,6 @@ PROGRAM_ID_HEADERS = (b"x-program-id",)
 CALL_ID_HEADERS = (b"x-call-id", b"idempotency-key")
 PROXY_REQUEST_ID_HEADER = b"x-plas-request-id"
 """A proxy gives each request a new value, and sends the same value again in a resend."""
-PROXY_REQUEST_TIME_HEADER = b"x-plas-request-time"
-"""The Unix time at which the proxy has received the request, which is equal in a resend."""
 MESSAGES_PATH, RESPONSES_PATH, CHAT_PATH = "/v1/messages", "/v1/responses", "/v1/chat/completions"
 TEXT_PATH = "/v1/completions"
 COMPLETION_PATHS = (MESSAGES_PATH, RESPONSES_PATH, CHAT_PATH, TEXT_PATH)

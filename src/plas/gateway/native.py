@@ -134,6 +134,8 @@ class NativeApi:
         request.connection_id = _get_connection_id(exchange)
         if not isinstance(request, calls.GetResults | calls.GetProgram):
             request.model_name = _parse_model(exchange)
+        if isinstance(request, calls.ChangeRequest):
+            request.arrived_at = exchange.estimate_send_time()
         owners, operation = self._owners, NativeOperation(exchange, request.program_id)
         call_id = getattr(request, "call_id", "")
         if self._gateway.config.retention_s is not None and is_generated_call_id(call_id):

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from collections.abc import Callable
 from contextlib import suppress
 from copy import copy
@@ -105,8 +104,6 @@ class Owners:
         tenant = request.tenant if has_key and isinstance(request, Request) else None
         is_volatile = type(request) is calls.Submit and request.is_volatile
         self.capacity.add_operation(operation, link.usage, tenant, buffered_bytes, is_volatile)
-        if isinstance(request, calls.ChangeRequest) and request.arrived_at is None:
-            request.arrived_at = time.monotonic()
         operation.request = request
         operation.resubmit = resubmit
         operation.is_admitted, operation.previewed_attempt = False, None

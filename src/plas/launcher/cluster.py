@@ -29,6 +29,7 @@ from plas.launcher.readiness import (
     count_expected_engines,
     count_ranks_per_server,
     fetch_models,
+    has_calls_of_other_models,
     has_configured_models,
     have_all_servers_enrolled,
     have_replacements_started,
@@ -159,10 +160,21 @@ class Launcher:
                         warned_at = time.monotonic()
                         logger.warning("waiting for %s; see %s/logs", awaited_event, self._data_dir)
                 self._supervisor.restart_dead_children()
-                self._supervisor.drain_removed_children()
+                if not self._needs_removed_engines():
+                    self._supervisor.drain_removed_children()
                 time.sleep(POLL_INTERVAL_S)
         finally:
             self._supervisor.stop_children()
+
+    def _needs_removed_engines(self) -> bool:
+        """The engine hosts of a retired model run until its admitted calls have ended."""
+        if not (
+            self._cluster.identity.retired_models and self._supervisor.has_unsignalled_children()
+        ):
+            return False
+        with self._create_client() as client:
+            served_names = self._cluster.identity.served_models
+            return has_calls_of_other_models(client, self._plan.url, served_names)
 
     def _run_with_stores(self, plan: ClusterPlan, steps: Iterator[str]) -> bool:
         """Start only the stores, which no scheduler serves yet. Return false at a stop."""

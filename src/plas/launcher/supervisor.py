@@ -106,6 +106,10 @@ class Supervisor:
                 errors[child.spec.name] = status.error
         return errors
 
+    def has_unsignalled_children(self) -> bool:
+        """Return whether `drain_removed_children` has yet to start the stop of a process."""
+        return any(child.kill_at is None for child in self._removed_children)
+
     def drain_removed_children(self) -> None:
         """Advance the graceful stop of the processes that `start_children` has removed."""
         children = [child for child in self._removed_children if child.process.poll() is None]

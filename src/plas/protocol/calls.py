@@ -238,8 +238,8 @@ class DeleteProgram(Request):
 
 
 ChangeRequest = CancelCall | FinishProgram | DeleteProgram
-"""`arrived_at` is at most the owner's `Announcement.wall_time` when the gateway read the request.
-Until it is sent, it is on the gateway's monotonic clock."""
+"""`arrived_at` is the result of `Exchange.estimate_send_time`, as at most the owner's
+`Announcement.wall_time`. Until it is sent, it is on the gateway's monotonic clock."""
 
 
 class Unsubscribe(Request):

@@ -408,6 +408,8 @@ class Shard:
         self.sharing.update_claims(now)
         self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)
         self.pools.tick(now)
+        for call, reason in self.pools.list_unservable_calls(elapsed_wall_s * is_reachable):
+            self.lifecycle.cancel_call(call, reason, now)
         self._reports.release_drained_engines()
         self.waiters.tick(now)
         self._counts.tick(now)

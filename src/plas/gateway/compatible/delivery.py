@@ -33,6 +33,9 @@ from plas.protocol.segments import find_context_overflow
 REDIRECT_AFTER_S = FETCH_TIMEOUT_S - 20
 REDIRECT_DELAY_S = 1.0
 """The shard must learn that a call has no waiter before the redirected request can join it."""
+MAX_CLIENT_TIMEOUT_S = 86_400.0
+CLIENT_TIMEOUT_ERROR_S = 1.0
+"""The JavaScript SDKs truncate the timeout that they state to whole seconds."""
 
 _encode_json = msgspec.json.Encoder().encode
 _OUTAGE_CAUSES = (calls.PROMPT_LOST_CAUSE, calls.ABANDONED_CAUSE, calls.OUTPUT_LOST_CAUSE)
@@ -146,11 +149,25 @@ class Completion(Operation):
 
     def _choose_start_timeout_s(self) -> float | None:
         """Return the time from the request to the first `_end_silence`, or None for never."""
-        return REDIRECT_AFTER_S if self._exchange.is_from_fetch() else None
+        return REDIRECT_AFTER_S if self._needs_redirect() else self._find_expiry_s()
+
+    def _find_expiry_s(self) -> float | None:
+        """Return when the client of a call without an ID has left, even if no close arrives."""
+        timeout_s = self._exchange.get_client_timeout_s()
+        is_known = self._has_generated_id and 0 < timeout_s < MAX_CLIENT_TIMEOUT_S
+        return timeout_s + CLIENT_TIMEOUT_ERROR_S if is_known else None
+
+    def _needs_redirect(self) -> bool:
+        expiry_s = self._find_expiry_s()
+        return self._exchange.is_from_fetch() and (expiry_s is None or expiry_s > REDIRECT_AFTER_S)
 
     def _end_silence(self) -> None:
         """Redirect `fetch` to the same path, which resets its own timeout but not its caller's."""
         self._gateway.owners.cancel(self)
+        if not self._needs_redirect():
+            message = "the timeout that the request states has passed; repeat it to join its call"
+            self.handle_error(build_unavailable_error("client_timeout", message))
+            return
         headers = b"Location: ?\r\n" + self._id_headers
         redirect = partial(self._exchange.respond, 307, b"", headers=headers)
         self._gateway.timers.add(redirect, REDIRECT_DELAY_S)

@@ -57,7 +57,8 @@ async def retrieve_response(gateway: Gateway, exchange: Exchange, response_id: s
 
 async def delete_response(gateway: Gateway, exchange: Exchange, response_id: str) -> None:
     tenant, location = gateway.authenticator.get_tenant(exchange), _locate_call(response_id)
-    await _send_request(gateway, tenant, location, calls.DeleteCall, calls.CallDeleted)
+    sent_at = exchange.estimate_send_time()
+    await _send_request(gateway, tenant, location, calls.DeleteCall, calls.CallDeleted, sent_at)
     exchange.respond(200, msgspec.json.encode(DeletedResponse(response_id)))
 
 
@@ -106,10 +107,13 @@ async def _send_request(
     call: ParentCall,
     request_type: type[calls.GetCall | calls.GetPrompt | calls.DeleteCall],
     reply_type: type[ReplyT],
+    sent_at: float | None = None,
 ) -> ReplyT:
     owners = gateway.owners
     name = owners.slot_map.model_table.get_model_name(call.model_index)
     request = request_type(0, 0, tenant, call.program_id, call.call_id, model_name=name)
+    if isinstance(request, calls.DeleteCall):
+        request.arrived_at = sent_at
     try:
         cell = owners.locate(request)
         reply = await owners.fetch(cell, request, owners.settings.outcome_timeout_s)

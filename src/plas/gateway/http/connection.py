@@ -34,6 +34,8 @@ _TCP_INFO = struct.Struct("24xI92xQ16xI")
 """`tcpi_unacked`, `tcpi_bytes_acked` and `tcpi_notsent_bytes` of Linux's `struct tcp_info`."""
 _LAST_DATA_SENT = struct.Struct("44xI")
 """Its milliseconds since the last output, or else since the connection was established."""
+_LAST_DATA_RECEIVED = struct.Struct("52xI")
+"""Its milliseconds since the kernel has received the last input."""
 
 
 class HttpConnection(asyncio.Protocol):
@@ -221,6 +223,9 @@ class HttpConnection(asyncio.Protocol):
         if client_socket := self._transport.get_extra_info("socket"):
             poller.register(client_socket.fileno(), select.POLLRDHUP)
         return bool(poller.poll(0))
+
+    def read_input_age_s(self) -> float:
+        return self._read_tcp_info(_LAST_DATA_RECEIVED)[0] / 1000
 
     def abort(self) -> None:
         self._transport.abort()

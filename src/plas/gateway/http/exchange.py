@@ -116,6 +116,10 @@ class Exchange(ABC):
         self.headers = {name: headers[name] for name in _RETAINED_HEADERS if name in headers}
         self.body, self.query = b"", ""
 
+    def estimate_send_time(self) -> float:
+        """Return the monotonic time at which the client has sent the request, as far as known."""
+        return self.started_at
+
     def is_from_fetch(self) -> bool:
         """Return whether the client implements the Fetch standard, which follows redirects."""
         return _FETCH_HEADER in self.headers

@@ -3,6 +3,8 @@
 import asyncio
 import math
 import socket
+import time
+from contextlib import suppress
 from http import HTTPStatus
 from typing import TYPE_CHECKING
 
@@ -15,6 +17,13 @@ STATUS_LINES = {int(code): f"HTTP/1.1 {code} {code.phrase}\r\n".encode() for cod
 _STREAM_HEADERS = (
     b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"
 )
+PROXY_REQUEST_TIME_HEADER = b"x-plas-request-time"
+"""The Unix time at which the proxy has received the request, which is equal in a resend."""
+PROXY_TIME_ERROR_S = 1.0
+"""HAProxy truncates that time to whole seconds."""
+KERNEL_TIME_ERROR_S = 0.02
+MAX_REQUEST_AGE_S = 1000.0
+"""Linux retransmits a segment for about this long."""
 
 
 class SocketExchange(Exchange):
@@ -25,6 +34,17 @@ class SocketExchange(Exchange):
     is_chunked: bool
     is_keep_alive: bool
     _unsent_start: bytes
+
+    def estimate_send_time(self) -> float:
+        """The client of a closed connection can have given up on it at any time before."""
+        now, connection = time.monotonic(), self.connection
+        if connection is None or connection.is_closed_by_client():
+            return now - MAX_REQUEST_AGE_S
+        age_s = connection.read_input_age_s() - KERNEL_TIME_ERROR_S
+        with suppress(KeyError, ValueError):
+            proxy_age_s = time.time() - float(self.headers[PROXY_REQUEST_TIME_HEADER])
+            age_s = max(age_s, min(proxy_age_s - PROXY_TIME_ERROR_S, MAX_REQUEST_AGE_S))
+        return min(self.started_at, now - age_s)
 
     def respond(
         self, status: int, body: bytes, content_type: bytes = JSON, headers: bytes = b""

@@ -1,7 +1,6 @@
 """`DELETE /v1/tenants/{tenant}`: deletes a tenant's programs in every shard."""
 
 import asyncio
-import time
 
 import msgspec
 
@@ -31,7 +30,7 @@ async def delete_tenant(gateway: Gateway, exchange: Exchange, tenant: str) -> No
     """Answer with 200 if no program or text from before the request is left, or else with 202."""
     gateway.authenticator.check_operator(exchange)
     deletion, slot_map = TenantDeletion(check_id(tenant, "tenant")), gateway.owners.slot_map
-    arrived_at = time.monotonic()
+    arrived_at = exchange.estimate_send_time()
     sweeps = [
         asyncio.create_task(_sweep_shard(gateway, deletion, address, arrived_at))
         for address in list_shards(slot_map.cells)

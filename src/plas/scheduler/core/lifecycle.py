@@ -82,7 +82,6 @@ class Lifecycle:
         program, record, pool = call.program, call.record, self._pools[call.member.model]
         program.open_calls[record.call_id] = call
         pool.count_open_calls(program, call.member, 1)
-        record.cancel_reason = record.cancel_reason or pool.cancel_reason
         call.parameter_bytes = record.measure_parameters()
         program.pending_bytes += call.parameter_bytes
         if record.digest:

@@ -46,6 +46,8 @@ class ModelPool:
         self.model = record.model
         self.cancel_reason: str | None = None
         """Set while the model is retired or replaced."""
+        self.unserved_s = 0.0
+        """The wall seconds for which the retired model has had open calls and no engine."""
         self.expects_engines_until = now
         """Until then, the pool admits new programs even without an engine."""
         self.outcomes = PoolOutcomes()

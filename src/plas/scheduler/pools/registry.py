@@ -20,6 +20,8 @@ ATTACH_TIMEOUT_S = 1.0
 """Wall seconds after a takeover in which a pool without engines still admits new programs."""
 ENGINE_START_TIMEOUT_S = 30.0
 """The same after a retired model is served again, when `plas up` starts its engines."""
+RETIRED_ENGINE_TIMEOUT_S = 60.0
+"""Wall seconds for which the calls of a retired model wait while it has no engine."""
 DEFAULT_TENANT_SETTINGS = TenantSettings()
 
 logger = logging.getLogger(__name__)
@@ -54,6 +56,11 @@ class ModelPools:
 
     def list_served(self) -> list[ModelPool]:
         return [pool for pool in self._listed.values() if pool.cancel_reason is None]
+
+    def list_active(self) -> list[ModelPool]:
+        """Return the served pools, and the retired ones that still have open calls."""
+        pools = self._listed.values()
+        return [pool for pool in pools if pool.cancel_reason is None or pool.open_call_count]
 
     def get_served(self, model: str) -> ModelPool | None:
         """Return the pool of a record's `model`, unless that model is retired or replaced."""
@@ -131,10 +138,18 @@ class ModelPools:
             self.ensure_pool(model, now).cancel_reason = reason
         if self._listed.keys() != previous.keys():
             self._enrol_engines(now)
+        return self.list_unservable_calls(0.0)
+
+    def list_unservable_calls(self, elapsed_wall_s: float) -> list[tuple[OpenCall, str]]:
+        """Return the calls of replaced models, and of retired ones whose engines are gone."""
+        for pool in self:
+            is_unserved = pool.cancel_reason and pool.open_call_count and not pool.engines.usable
+            pool.unserved_s = pool.unserved_s + elapsed_wall_s if is_unserved else 0.0
         return [
             (call, pool.cancel_reason)
             for pool in self
-            if pool.cancel_reason is not None
+            if pool.cancel_reason is not None and pool.open_call_count
+            if pool.model not in self._listed or pool.unserved_s >= RETIRED_ENGINE_TIMEOUT_S
             for member, program in pool.members.items()
             for call in program.open_calls.values()
             if call.member is member

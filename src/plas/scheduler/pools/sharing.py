@@ -62,7 +62,8 @@ class EngineSharing:
             if is_responsive(self._hosts.by_incarnation[engine.incarnation]):
                 engines_by_model[engine.spec.model].append(engine)
         if self._pools.first.model:
-            pools = self._pools.list_served()
+            active = self._pools.list_active()  # A retired model's calls can need a loan.
+            pools = [pool for pool in self._pools if pool in active or pool.engines.usable]
             self._demands = {
                 p.model: self._average_demands(p, engines_by_model[p.model]) for p in pools
             }
@@ -78,7 +79,7 @@ class EngineSharing:
             for model, demands in self._demands.items()
             if engines_by_model[model] or not self._pools.is_attaching(now)
         }
-        for pool in self._pools.list_served():
+        for pool in self._pools.list_active():
             if pool.engines.variants and (report := reports.get(pool.model)):
                 report.former_variants = pool.engines.variants.list_former_names(now)
                 if engines := engines_by_model[pool.model]:

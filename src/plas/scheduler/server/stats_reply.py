@@ -59,7 +59,7 @@ def build_stats(
     store_status: StoreStatus | None = None,
 ) -> ShardStats:
     """`store_heartbeat_age_s` is the wall time since the store last answered the scheduler."""
-    statistics, served_pools = shard.statistics, shard.pools.list_served()
+    statistics, served_pools = shard.statistics, shard.pools.list_active()
     commit_age_s = (now - (statistics.commit_started_at or now)) / statistics.time_scale
     has_store = max(store_heartbeat_age_s, commit_age_s) < STORE_TIMEOUT_S
     running_counts = Counter[str]()

@@ -1,0 +1,44 @@
+# Retries of calls without an ID
+
+## Problem
+
+A stock SDK's retry has only the body of its first request, and a retry count. It must join that request's call, or the tenant pays
+twice. But another client can send the same body, also as a retry, and must get its own sample. So a retry may claim a call exactly
+if no request has received its result, or ever will. 0.5.0 waited until it knew that by chance: a gateway's silence counted after 6 s,
+an `Unsubscribe` could come after the retry, and a result left for any gateway whose last ping was under 0.75 s old, or 2.25 s from
+another cell.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A marked retry takes any equal open call | Two clients that retry after a 429 would take one call from each other without end |
+| Redirect every equal waiter, and see which ones return | No new message, but n equal requests cause n² resends |
+| Wait for the gateway's next ping | No new message, but up to 2 s per retry, and more in large fleets |
+| Redirect a result if another cell's gateway was quiet for 0.75 s | Most results of a large fleet would need a second commit and a read |
+| The gateway acknowledges a result, and an unacknowledged one can be claimed | A lost acknowledgement gives two clients one sample |
+| Probe the gateway | Chosen. Only this option was built |
+
+A shard probes the gateways that wait for a marked retry's equal calls. An answer follows that gateway's earlier `Unsubscribe`s, so
+a request that still waits then is another client's. After 1 s without an answer, the gateway's equal calls are abandoned. The claim
+is logged, and fences the first request. A committed result waits for a probe too, so one whose gateway has stopped is known to be
+unreceived. Skipping the probe for a gateway that was heard in the last t ms would widen the window below by t, so none is skipped.
+
+With probes alone, cuts of a zone still repeated 2 calls in 7 cuts. The gateway had returned, but the close of its client had been
+lost in the cut. The SDKs state their timeouts, so a gateway now ends an unstreamed request 1 s after that.
+
+All timeouts run on one clock, which stops while the shard has no gateway, no store or a stalled commit, and during a pause.
+
+## What cannot be known
+
+A result that has left the scheduler is either read by its client or lost on the way. The scheduler then gets the same messages if
+that client retries as if it succeeded and another client retries an equal body. The first case needs the stored result and the second
+a new one, so no protocol is right in both, and plas runs the call again. That leaves:
+
+- a client that times out as the gateway writes the result, or whose close the network withholds until then;
+- a gateway that fails between its answer to the probe and its write, which is one round trip and was up to 2.25 s.
+
+A scheduler that fails between a result's commit and its send leaves that knowledge only in the gateway. The gateway resends the request
+or reports its end, so the result is lost to a retry only if the gateway or the next owner fails too. Logging each send would close that,
+for a second commit before every reply; that was not tried. A result that a retry has claimed stays in the log under the retry's own ID
+until it has left, so the retry's resend finds it after a takeover.
