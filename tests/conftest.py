@@ -2,14 +2,19 @@
 
 import gc
 import itertools
+import logging
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
+from typing import TextIO
 from unittest.mock import patch
 
 import pytest
 
 from plas.deploy.local import LocalCluster
+from plas.protocol import failures
+from plas.runtime.logs import FAILURE_LOG_VARIABLE
+from tests.injected_errors import find_unexpected_failures
 
 
 def pytest_collection_finish() -> None:
@@ -23,6 +28,27 @@ def disable_heap_collapse() -> Iterator[None]:
     """Its thread would outlive a test, and its `time.sleep` would step later simulations."""
     with patch("plas.runtime.tuning.start_heap_collapse"):
         yield
+
+
+@pytest.fixture(autouse=True, scope="session")
+def failure_log(tmp_path_factory: pytest.TempPathFactory) -> Iterator[TextIO]:
+    """The failures that this process and its descendants have contained."""
+    path = tmp_path_factory.mktemp("failures") / "failures.log"
+    with closing(logging.FileHandler(path)) as handler, path.open() as log:
+        failures.logger.addHandler(handler)
+        with patch.dict("os.environ", {FAILURE_LOG_VARIABLE: str(path)}):
+            yield log
+        failures.logger.removeHandler(handler)
+        assert not find_unexpected_failures(log.read())
+
+
+@pytest.fixture(autouse=True)
+def check_contained_failures(failure_log: TextIO) -> Iterator[None]:
+    """Fail a test in which a node has contained any exception but an `InjectedError`."""
+    failures.reset_failures()
+    yield
+    if unexpected := find_unexpected_failures(failure_log.read()):
+        pytest.fail("\n".join(unexpected), pytrace=False)
 
 
 @pytest.fixture

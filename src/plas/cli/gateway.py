@@ -61,7 +61,7 @@ async def _run_gateway(config: ClusterConfig, arguments: argparse.Namespace) -> 
         gateway.owners.cells.own_link.directory.listener_id = _build_listener_id(addresses, ports)
     logger.info("listening on %s", ", ".join(addresses))
     tune_interpreter()
-    await serve(gateway, drain_requested, [run_monitor() for run_monitor in gateway.monitors])
+    await serve(gateway, drain_requested, gateway.monitors)
 
 
 def _build_listener_id(addresses: list[str], ports: list[int]) -> str:

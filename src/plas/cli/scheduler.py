@@ -20,6 +20,7 @@ from plas.runtime.garbage_collection import (
 from plas.runtime.ports import join_address
 from plas.runtime.reload import start_reloading
 from plas.runtime.security import build_credentials, check_listen_address, is_wildcard
+from plas.runtime.supervision import supervise_task
 from plas.runtime.tuning import tune_interpreter
 from plas.scheduler.server.driver import SchedulerServer
 from plas.scheduler.server.log_purger import LogPurger
@@ -151,19 +152,20 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
         position_file.report_positions()
         # Not earlier: a refused connection tells peers that the previous process has ended.
         listener = await _listen(config, arguments, server)
-        coroutines = (
-            ownership.run(),
-            server.run_ticks(),
-            server.run_commits(),
-            server.run_pacing(),
-            server.balancing.link.run(),
-            server.monitor.poll_store_status(),
-            server.traces.run(),
-            LogPurger(store, server.shards, server.slot_maps).run(),
-            position_file.run_updates(),
-            collect_discarded_objects(lambda: server.dropped_shard_count),
+        # A scheduler that cannot keep its lease or commit must make way for the others.
+        tasks += map(asyncio.create_task, (ownership.run(), server.run_commits()))
+        jobs = (
+            server.run_ticks,
+            server.run_pacing,
+            server.balancing.link.run,
+            server.monitor.poll_store_status,
+            server.traces.run,
+            LogPurger(store, server.shards, server.slot_maps).run,
+            position_file.run_updates,
+            lambda: collect_discarded_objects(lambda: server.dropped_shard_count),
         )
-        tasks += map(asyncio.create_task, coroutines)
+        fatal_types = ConfigError, StorePermanentError
+        tasks += (asyncio.create_task(supervise_task(job, fatal_types=fatal_types)) for job in jobs)
         loop = asyncio.get_running_loop()
 
         def start_handover() -> None:

@@ -13,6 +13,7 @@ from plas.protocol.wire import PeerRole
 from plas.runtime.config import ClusterConfig
 from plas.runtime.directory import Directory, MapRequest
 from plas.runtime.models import is_config_applied
+from plas.runtime.supervision import start_background_task
 
 # Heartbeats between all gateways and all cells would grow with the square of the fleet.
 IDLE_CELL_TIMEOUT_S = 60.0
@@ -74,7 +75,7 @@ class CellLinks:
         link = self._links.get(cell)
         if link is None:
             link = self._links[cell] = self._build_link(cell)
-            link.task = asyncio.create_task(link.directory.run_remote())
+            link.task = start_background_task(link.directory.run_remote)
         link.is_recently_used = True
         return link
 
@@ -118,10 +119,10 @@ class CellLinks:
 
     async def run(self) -> None:
         """Run until cancelled. Raises `ConfigError` if the gateway's own cell rejects it."""
-        jobs = [asyncio.create_task(job) for job in (self._close_idle_links(), self._find_map())]
+        jobs = [start_background_task(job) for job in (self._close_idle_links, self._find_map)]
         if self._own_role == "gateway":
-            jobs.append(asyncio.create_task(self._relay_model_table()))
-            jobs.append(asyncio.create_task(self._keep_retention_links()))
+            jobs.append(start_background_task(self._relay_model_table))
+            jobs.append(start_background_task(self._keep_retention_links))
         try:
             await self.own_link.directory.run()
         finally:

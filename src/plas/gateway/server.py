@@ -3,9 +3,8 @@
 import asyncio
 import logging
 import time
-from collections.abc import Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
-from typing import Any
 
 import msgspec
 
@@ -34,6 +33,7 @@ from plas.protocol.multiplex import MULTIPLEX_PATH
 from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
 from plas.runtime.security import check_listen_address
+from plas.runtime.supervision import start_background_task
 
 FLUSH_TIMEOUT_S = 1.0
 DRAIN_POLL_INTERVAL_S = 0.1
@@ -107,29 +107,24 @@ async def listen(gateway: Gateway, addresses: Sequence[str], reuse_port: bool = 
 async def serve(
     gateway: Gateway,
     drain_requested: asyncio.Event,
-    monitors: Sequence[Coroutine[Any, Any, None]] = (),
+    monitors: Sequence[Callable[[], Awaitable[None]]] = (),
 ) -> None:
     """Keep the schedulers' connections and run `monitors` until `drain_requested`, then drain."""
-    pacing = asyncio.create_task(
-        pace_event_loop(
-            lambda: gateway.server.event_count + gateway.owners.reply_count,
-            gateway.config.batch_pause_s,
-        )
+    run_pacing = partial(
+        pace_event_loop,
+        lambda: gateway.server.event_count + gateway.owners.reply_count,
+        gateway.config.batch_pause_s,
     )
-    services = (
-        gateway.owners.cells.run(),
-        _drain(gateway, drain_requested),
-        expire_translations(),
-        *monitors,
-    )
+    jobs = list(map(start_background_task, (run_pacing, expire_translations, *monitors)))
+    services = gateway.owners.cells.run(), _drain(gateway, drain_requested)
     tasks = list(map(asyncio.create_task, services))
     try:
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         done.pop().result()
     finally:
-        for task in (*tasks, pacing):
+        for task in (*tasks, *jobs):
             task.cancel()
-        await asyncio.wait((*tasks, pacing))
+        await asyncio.wait((*tasks, *jobs))
         error = build_unavailable_error("gateway_stopping", STOP_MESSAGE)
         for operation in list(gateway.owners.cells.iterate_operations()):
             gateway.owners.fail(operation, error)  # A stream must not just break off.

@@ -5,8 +5,13 @@ Callers log IDs and counts, never prompt or output text. Keys of `extra` become 
 
 import json
 import logging
+import os
 from datetime import UTC, datetime
 
+from plas.protocol import failures
+
+FAILURE_LOG_VARIABLE = "PLAS_TEST_FAILURE_LOG"
+"""Names a file that also gets each contained failure, so that a test of processes notices it."""
 _STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message", "asctime"}
 
 
@@ -33,3 +38,5 @@ def configure_logging(level: str) -> None:
     logging.basicConfig(handlers=[handler], level=logging.WARNING)
     logging.getLogger("plas").setLevel(level.upper())
     logging.captureWarnings(True)
+    if path := os.environ.get(FAILURE_LOG_VARIABLE):
+        failures.logger.addHandler(logging.FileHandler(path, delay=True))

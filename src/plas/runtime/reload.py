@@ -20,6 +20,7 @@ from plas.runtime.security import (
     is_certificate_valid,
     renew_credentials,
 )
+from plas.runtime.supervision import start_background_task
 
 RESTART_KEYS = (
     "secret",
@@ -134,7 +135,7 @@ def start_reloading(
         renew_credentials(tls)
         if expiry_task is not None:
             expiry_task.cancel()
-        expiry_task = loop.create_task(expire_authorities(tls))
+        expiry_task = start_background_task(lambda: expire_authorities(tls))
 
     def report_status(started_at: float, error: str | None) -> None:
         if path := os.environ.get(STATUS_FILE_VARIABLE):

@@ -5,10 +5,12 @@ import sqlite3
 from contextlib import ExitStack, contextmanager
 from unittest.mock import patch
 
+from plas.protocol import failures
 from plas.runtime.files import write_atomically
 from plas.store.sqlite import database
 from tests.fault_simulation.fleet.event_loop import Process
 from tests.fault_simulation.fleet.raw_socket import RawSocket
+from tests.injected_errors import InjectedError
 
 UNIX_ORIGIN_S = 1_800_000_000
 COMMAND_TIMEOUT_S = 600.0
@@ -57,6 +59,11 @@ def patch_environment(simulation):
         if simulation.running_process.is_alive:
             write_atomically(*arguments, **options)
 
+    def report_contained_failure(record):
+        if not isinstance(error := record.exc_info[1], InjectedError):
+            simulation.record_error(error)
+        return isinstance(error, InjectedError)
+
     replacements = {
         "plas.scheduler.server.position_file.write_atomically": write_unless_killed,
         "plas.engine.adapter.connection.open_socket": lambda _: RawSocket(simulation),
@@ -81,5 +88,7 @@ def patch_environment(simulation):
     with ExitStack() as stack:
         for target, replacement in replacements.items():
             stack.enter_context(patch(target, replacement))
+        failures.reset_failures()
+        stack.enter_context(patch.object(failures.logger, "filters", [report_contained_failure]))
         stack.callback(simulation.close)
         yield

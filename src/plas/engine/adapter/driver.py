@@ -115,6 +115,7 @@ class EngineDriver:
                 rejoin_delay_s = min(2 * rejoin_delay_s or PROBE_INTERVAL_S, MAX_REJOIN_DELAY_S)
                 await asyncio.sleep(max(rejoin_delay_s, fault.retry_after_s))
         finally:
+            self._enrolment = None
             self._replace_client(None)
 
     def _replace_client(self, client: ServerClient | None) -> None:

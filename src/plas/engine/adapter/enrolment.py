@@ -139,16 +139,31 @@ class Enrolment:
             self._expects_isolation.set()
 
     async def serve(self) -> ServerError:
-        """Join the host and serve until a fault, which is returned."""
+        """Join the host and serve until a fault, which is returned.
+
+        After an exception, the engine's state is unknown, so its attempts count as lost.
+        """
+        try:
+            return await self._serve_until_fault()
+        except Exception:
+            self._names.cancel_lookups()
+            self._host.remove_engine(self.engine, f"{SERVER_FAILURE_PREFIX}its adapter has failed")
+            raise
+
+    async def _serve_until_fault(self) -> ServerError:
+        failure = asyncio.Future[Exception]()
+        failure.add_done_callback(lambda _: self.stop())
         async with self._task_group:
             self._model.record_variants(self._info)
-            self._host.add_engine(self.engine)
+            self._host.add_engine(self.engine, failure)
             subscription = self._task_group.create_task(self._subscribe_to_events())
             polling = self._task_group.create_task(self._follow_load())
             salt_test = self._task_group.create_task(self._test_cache_salt())
             check = self._task_group.create_task(self._breaker.wait_for_fault())
             check.add_done_callback(lambda _: self.stop())
             await self._is_stopped.wait()
+            if failure.done():
+                raise failure.result()
             fault = check.result() if check.done() else ServerError("it has been removed")
             for task in (check, subscription, polling, salt_test, *self._count_tasks):
                 task.cancel()

@@ -22,6 +22,7 @@ from plas.engine.adapter.server_info import ServerSettings
 from plas.engine.host.server import EngineHost
 from plas.protocol.engines import EngineSpec
 from plas.runtime.config import ClusterConfig
+from plas.runtime.supervision import supervise_task
 
 RANK_INDEX_STRIDE = 65_537
 """Between the engine indexes of a server's ranks. A prime spreads them over the shards."""
@@ -78,12 +79,15 @@ class ServerDriver:
         try:
             async with self._tasks:
                 self._start_drivers()
-                while True:
-                    await asyncio.sleep(RANK_CHECK_INTERVAL_S)
-                    with contextlib.suppress(ServerError):  # The drivers report it.
-                        await self._check_ranks()
+                await supervise_task(self._follow_ranks, "server", f"server {self._settings.url}")
         finally:
             self._client.pool.close()
+
+    async def _follow_ranks(self) -> None:
+        while True:
+            await asyncio.sleep(RANK_CHECK_INTERVAL_S)
+            with contextlib.suppress(ServerError):  # The drivers report it.
+                await self._check_ranks()
 
     def _get_engine_index(self, rank: int) -> int:
         return self._spec.engine + rank * RANK_INDEX_STRIDE
@@ -106,7 +110,7 @@ class ServerDriver:
             self._tasks.create_task(self._run_driver(rank, driver))
 
     async def _run_driver(self, rank: int, driver: EngineDriver) -> None:
-        await driver.run()
+        await supervise_task(driver.run, "server", f"server {self._describe_rank(rank)}")
         del self._drivers[rank]
         self._start_drivers()  # The rank can have returned meanwhile.
 

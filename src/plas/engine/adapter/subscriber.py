@@ -21,8 +21,18 @@ _decode_batch = msgspec.msgpack.Decoder(KvEventBatch).decode
 async def receive_kv_events(endpoint: str, deliver: Callable[[list[KvEvent] | None], None]) -> None:
     """Pass events to `deliver`, and None where some are missing.
 
-    Runs until it is cancelled, or until the publisher uses an unknown format.
+    Runs until it is cancelled, the publisher uses an unknown format, or ZeroMQ reports an error.
     """
+    try:
+        await _read_events(endpoint, deliver)
+    except zmq.ZMQError as error:
+        logger.warning(
+            "cannot receive the KV events of %s, so evictions are estimated: %s", endpoint, error
+        )
+        deliver(None)
+
+
+async def _read_events(endpoint: str, deliver: Callable[[list[KvEvent] | None], None]) -> None:
     context: zmq.SyncContext = zmq.Context.instance()
     with context.socket(zmq.SUB) as socket:
         socket.setsockopt(zmq.LINGER, 0)

@@ -11,6 +11,7 @@ from plas.protocol.slots import ShardAddress, SlotMapCache
 from plas.protocol.wire import ServerAssignment
 from plas.runtime.config import ClusterConfig
 from plas.runtime.directory import Directory, MapRequest
+from plas.runtime.supervision import start_background_task
 
 
 class CellLinks:
@@ -56,7 +57,7 @@ class CellLinks:
         for cell in set(cells) - {self._own_cell, *self._tasks}:
             if cell not in self._directories:
                 self._directories[cell] = self._build_directory(cell)
-            self._tasks[cell] = asyncio.create_task(self._directories[cell].run_remote())
+            self._tasks[cell] = start_background_task(self._directories[cell].run_remote)
 
     def _build_directory(self, cell: int) -> Directory:
         return Directory(

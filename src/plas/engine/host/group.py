@@ -332,6 +332,12 @@ class EngineGroup:
             attempts += engine.snapshot_attempts(now)
             self.collect_reports(engine)
         attempts += self.results.values()
+        # The owner would take the attempts of a failed engine for undelivered, and charge nothing.
+        for attempt_id in sorted(self.dispatches.keys() - {item.attempt_id for item in attempts}):
+            result = build_empty_result(
+                self.dispatches[attempt_id], "lost", "the engine has failed"
+            )
+            attempts.append(self.results.setdefault(attempt_id, result))
         specs = [engine.spec for engine in self.engines.values()]
         self._reports[:0] = Snapshot(specs, sorted(self.draining), attempts), *self._shares.values()
         self._send_reports(now)

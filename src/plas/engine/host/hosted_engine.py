@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable
 
 from plas.engine.host.group import EngineGroup
+from plas.engine.host.guarded_engine import GuardedEngine
 from plas.engine.host.shared_engine import SharedEngine
 from plas.engine.interface import ShareableEngine
 from plas.protocol.engines import EngineShare, compute_fraction
@@ -70,7 +71,10 @@ class HostedEngine:
         """Call `update`, which changes the engine, and collect the reports that result."""
         for group in self._groups:
             group.advance(now)  # This suspends its attempts if the lease has expired.
-        update(now)
+        if isinstance(self.engine, GuardedEngine):
+            self.engine.call_method(update, now)
+        else:
+            update(now)
         self._collect_reports()
 
     def fail(self, reason: str) -> None:

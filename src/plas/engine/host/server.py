@@ -12,6 +12,7 @@ from plas.engine.clock import STREAM_INTERVAL_S, Alarm, ModelClock
 from plas.engine.host.attachments import Attachments
 from plas.engine.host.cell_links import CellLinks
 from plas.engine.host.group import EngineGroup
+from plas.engine.host.guarded_engine import GuardedEngine
 from plas.engine.host.ledger import LEDGER_INTERVAL_S, Ledger
 from plas.engine.host.poll_timer import Poll, PollTimer, select_slice
 from plas.engine.host.prompt_cache import PromptCache
@@ -149,7 +150,12 @@ class EngineHost:
         if connection := next(filter(None, connections), None):
             connection.send(claim)
 
-    def add_engine(self, engine: ShareableEngine) -> None:
+    def add_engine(
+        self, engine: ShareableEngine, failure: asyncio.Future[Exception] | None = None
+    ) -> None:
+        """If given, `failure` gets the first exception of `engine`. See `GuardedEngine`."""
+        if failure is not None:
+            engine = GuardedEngine(engine, failure)
         index = engine.spec.engine
         group_index = (self._first_engine_index + index) // self._engines_per_shard
         self._attachments.add_engine(engine, group_index % self._initial_shard_count)
@@ -159,8 +165,9 @@ class EngineHost:
         self._send_summary()
 
     def remove_engine(self, engine: Engine, reason: str) -> None:
-        """Remove an engine that has failed."""
-        self._attachments.engines.pop(engine.spec.engine).fail(reason)
+        """Remove an engine that has failed, unless it has left already."""
+        if (hosted := self._attachments.engines.pop(engine.spec.engine, None)) is not None:
+            hosted.fail(reason)
         self._send_summary()
         self._schedule_flush()
 

@@ -4,6 +4,7 @@ from collections import deque
 from itertools import islice
 
 from plas.protocol.calls import Call
+from plas.protocol.failures import contain_statistics_errors
 from plas.protocol.segments import SEGMENT_BYTES
 from plas.protocol.statistics import RecordedCall, RecordedCalls
 from plas.scheduler.state.entities import OpenCall
@@ -22,11 +23,13 @@ class CallRecorder:
         self._calls: deque[RecordedCall] = deque(maxlen=MAX_BUFFERED_CALLS)
         self._next_offset = 0
 
+    @contain_statistics_errors
     def tick(self, now: float) -> None:
         if self._is_recording and now - self._polled_at > self._timeout_s:
             self._is_recording = False
             self._calls.clear()
 
+    @contain_statistics_errors
     def record_call(self, call: OpenCall, result: Call, now: float) -> None:
         """Count the call even while not recording, so that a late poll learns what it missed."""
         self._next_offset += 1

@@ -9,6 +9,7 @@ import msgspec
 
 from plas.protocol.calls import Call
 from plas.protocol.engines import Finished
+from plas.protocol.failures import contain_statistics_errors
 from plas.protocol.statistics import (
     CALL_COUNT_BOUNDS,
     CALL_COUNT_LABELS,
@@ -93,6 +94,7 @@ class PoolStatistics:
         self._serial_numbers = count()
         self._intervals = deque([Interval(now, 0)], maxlen=round(SLOWDOWN_WINDOW_S / INTERVAL_S))
 
+    @contain_statistics_errors
     def tick(self, now: float, total_speed: float) -> None:
         """`total_speed` is the sum of the speeds of the pool's engines."""
         self._intervals[-1].capacity_s += total_speed * (now - self._ticked_at)
@@ -118,6 +120,7 @@ class PoolStatistics:
         capacity_s = sum(item.capacity_s for item in intervals)
         return capacity_s / duration_s, service_s / duration_s, batch_s / duration_s
 
+    @contain_statistics_errors
     def record_rejection(self, program: Program, reason: str, is_first: bool, now: float) -> None:
         self._counters.programs_rejected += 1
         self._counters.batch_programs_rejected += program.record.is_batch
@@ -130,11 +133,13 @@ class PoolStatistics:
     def get_interval(self) -> Interval:
         return self._intervals[-1]
 
+    @contain_statistics_errors
     def record_admission(self, program: Program) -> None:
         self._counters.programs_admitted += 1
         self._counters.batch_programs_admitted += program.record.is_batch
         self._intervals[-1].get_tenant(program.tenant).admitted_program_count += 1
 
+    @contain_statistics_errors
     def record_completion(self, call: OpenCall, result: Call, report: Finished, now: float) -> None:
         interval = self._intervals[-1]
         tenant, engine = (
@@ -161,6 +166,7 @@ class PoolStatistics:
             self.time_to_first_token.observe(first_token_s / time_scale)
         self.mean_call_s += 0.01 * (max(report.engine_s - report.queue_s, 0.01) - self.mean_call_s)
 
+    @contain_statistics_errors
     def record_failure(
         self, engine: EngineHandle | None, report: Finished | None, now: float
     ) -> None:
@@ -178,6 +184,7 @@ class PoolStatistics:
             totals.error_count += 1
             totals.last_error = now / self.time_scale, kind
 
+    @contain_statistics_errors
     def record_program_end(self, program: Program) -> None:
         """Count the slowdown of a program that has finished or left memory while idle."""
         slowdown = estimate_slowdown(program)

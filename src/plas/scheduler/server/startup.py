@@ -7,6 +7,7 @@ import time
 from plas.protocol.slots import SlotMapCache
 from plas.runtime.config import ClusterConfig
 from plas.runtime.directory import Directory, MapRequest
+from plas.runtime.supervision import start_background_task
 from plas.scheduler.server.slot_maps import StoredSlotMap
 from plas.store.interface import Membership
 
@@ -82,4 +83,4 @@ class StartupCheck:
                 on_owner_change=lambda _: None,
                 map_request=self._map_request,
             )
-            self._tasks.append(asyncio.create_task(link.run_remote()))
+            self._tasks.append(start_background_task(link.run_remote))
