@@ -39,7 +39,7 @@ def test_stalled_commit_of_a_lost_shard_does_not_delay_later_outcomes():
             return [Outcome(CommitStatus.COMMITTED)]
 
         def apply_outcomes():
-            outcomes.put_nowait([shard for shard, _ in pipeline.take_outcomes()])
+            outcomes.put_nowait([item for shards, _ in pipeline.take_outcomes() for item in shards])
 
         pipeline = CommitPipeline(Mock(commit=commit), apply_outcomes)
         for batches in ({lost_shard: "stalled"}, {owned_shard: "small"}):

@@ -115,7 +115,8 @@ async def serve(
         lambda: gateway.server.event_count + gateway.owners.reply_count,
         gateway.config.batch_pause_s,
     )
-    jobs = list(map(start_background_task, (run_pacing, expire_translations, *monitors)))
+    jobs = list(map(start_background_task, (expire_translations, *monitors)))
+    jobs.append(start_background_task(run_pacing))
     services = gateway.owners.cells.run(), _drain(gateway, drain_requested)
     tasks = list(map(asyncio.create_task, services))
     try:

@@ -2,11 +2,14 @@
 
 import logging
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import wraps
 from pathlib import PurePath
 from traceback import walk_tb
 from typing import Literal, ParamSpec
+
+from plas.protocol.statistics import FailureSummary
 
 Unit = Literal["shard", "server", "statistics", "task"]
 """What an exception has cost. `statistics` includes the dashboard and tracing."""
@@ -30,8 +33,25 @@ def record_failure(unit: Unit, subject: str, error: Exception) -> None:
         logger.error("contained a failure of %s (count: %d)", subject, count, exc_info=error)
 
 
+def list_failures() -> list[FailureSummary]:
+    summaries: dict[Unit, FailureSummary] = {}
+    for (unit, cause), count in _counts.items():
+        earlier_count = summaries[unit].count if unit in summaries else 0
+        summaries[unit] = FailureSummary(unit, earlier_count + count, cause)
+    return list(summaries.values())
+
+
 def reset_failures() -> None:
     _counts.clear()
+
+
+@contextmanager
+def contain_errors(unit: Unit, subject: str) -> Iterator[None]:
+    """Continue after the block, which must change nothing that is committed."""
+    try:
+        yield
+    except Exception as error:
+        record_failure(unit, subject, error)
 
 
 def contain_statistics_errors(function: Callable[P, None]) -> Callable[P, None]:

@@ -13,6 +13,7 @@ import msgspec
 
 from plas.protocol import rpc
 from plas.protocol.calls import AnyReply
+from plas.protocol.failures import list_failures
 from plas.protocol.frames import CommandFrame
 from plas.protocol.moves import Redirect
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
@@ -212,7 +213,7 @@ class Directory:
         if (offset_s := self._clock_offsets_s.get(connection)) is not None:
             ping.echoed_at = time.monotonic() + offset_s
         ping.node_id, ping.listener_id = self._node_id, self.listener_id
-        ping.is_gateway = self.is_gateway
+        ping.is_gateway, ping.failures = self.is_gateway, list_failures()
         ping.positions = [
             ShardPosition(shard, owner.recovery_version, owner.epoch, owner.commit_number)
             for shard, owner in self._owners.items()

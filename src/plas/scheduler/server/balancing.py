@@ -1,13 +1,12 @@
 """Connects a scheduler's shards to the fleet's balancer, and its own balancer to the fleet."""
 
-import logging
 import time
 from collections.abc import Callable
-from contextlib import AbstractContextManager
 from typing import Protocol
 
 from plas.protocol import rpc
 from plas.protocol.balancing import BalancerReply, LoadReport
+from plas.protocol.failures import record_failure
 from plas.runtime.config import ClusterConfig
 from plas.scheduler.balancing.balancer import Balancer
 from plas.scheduler.balancing.link import BalancerLink, Candidate, list_candidates
@@ -15,8 +14,6 @@ from plas.scheduler.pools.engines import SUMMARY_TIMEOUT_S
 from plas.scheduler.server.peers import Peers
 from plas.scheduler.server.slot_maps import StoredSlotMap
 from plas.scheduler.shard import Shard
-
-logger = logging.getLogger(__name__)
 
 
 class Scheduler(Protocol):
@@ -28,6 +25,8 @@ class Scheduler(Protocol):
 
     def has_store(self) -> bool: ...
 
+    def update_shards(self, update: Callable[[Shard], object]) -> None: ...
+
 
 class BalancingDriver:
     """A longer context reaches all shards at once, so that none rejects a call that can run."""
@@ -38,7 +37,6 @@ class BalancingDriver:
         cell: int,
         scheduler: Scheduler,
         peers: Peers,
-        stop_on_error: Callable[[], AbstractContextManager[None]],
         request_commit: Callable[[], None],
     ) -> None:
         self.link = BalancerLink(
@@ -52,7 +50,6 @@ class BalancingDriver:
         self._cell = cell
         self._scheduler = scheduler
         self._peers = peers
-        self._stop_on_error = stop_on_error
         self._request_commit = request_commit
         self._balancer = Balancer()
         self._summaries, self._replied_at = BalancerReply({}, []), 0.0
@@ -71,8 +68,8 @@ class BalancingDriver:
         is_news = self._balancer.is_news(report, slot_map)
         try:
             reply = self._balancer.handle_report(report, slot_map, time.monotonic())
-        except Exception:  # It would otherwise stop the schedulers of all cells, one by one.
-            logger.exception("the balancer has failed, and starts again without its state")
+        except Exception as error:
+            record_failure("task", "the balancer, which starts again without its state", error)
             self._balancer = Balancer()
             return
         connection.send(reply)
@@ -97,8 +94,9 @@ class BalancingDriver:
         self._apply_reply(reply)
 
     def _apply_reply(self, reply: BalancerReply) -> None:
-        with self._stop_on_error():
-            for shard in self._scheduler.shards.values():
-                shard.sharing.apply_reply(reply, self._cell, self._scheduler.read_clock())
+        now = self._scheduler.read_clock()
+        self._scheduler.update_shards(
+            lambda shard: shard.sharing.apply_reply(reply, self._cell, now)
+        )
         if reply.orders:
             self._request_commit()

@@ -5,15 +5,17 @@ import logging
 import math
 import secrets
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from itertools import count
+from typing import TypeVar
 
 from plas.policy.interface import PolicyFactory
 from plas.protocol import rpc
 from plas.protocol.balancing import LoadReport
+from plas.protocol.base import Reply
 from plas.protocol.calls import Error, Request, Submit, SupplyPrompt, Unsubscribe
 from plas.protocol.engines import PreviewBatches, Progress
+from plas.protocol.failures import contain_errors, list_failures, record_failure
 from plas.protocol.frames import Hello, ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMap
@@ -25,11 +27,13 @@ from plas.protocol.wire import (
     Ping,
     Probe,
     ServerClaim,
+    ShardRequest,
     ToScheduler,
     WatchConnection,
 )
 from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
+from plas.scheduler.core.lookups import PendingLookup
 from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.server.balancing import BalancingDriver
 from plas.scheduler.server.cell_monitor import CellMonitor
@@ -44,6 +48,7 @@ from plas.scheduler.server.pipeline import (
     choose_commit_interval_s,
 )
 from plas.scheduler.server.server_assigner import ServerAssigner
+from plas.scheduler.server.shard_failures import ShardFailures
 from plas.scheduler.server.slot_maps import StoredSlotMap
 from plas.scheduler.server.stats_reply import build_stats
 from plas.scheduler.shard import Shard
@@ -53,6 +58,7 @@ from plas.store.interface import (
     Batch,
     CommitStatus,
     Outcome,
+    StorePermanentError,
 )
 from plas.store.rollback import RollbackDetector
 
@@ -68,8 +74,14 @@ MIN_PREVIEWS_PER_GATEWAY = 8
 """A frame costs as much as this many previews. Fewer wait for others until the next commit."""
 PROBE_VERSION = 6
 """The first protocol version with `Probe`."""
+INTERNAL_ERROR_VERSION = 6
+"""The first protocol version with the error code `internal_error`."""
 FOLLOW_UP_TYPES = (Unsubscribe, SupplyPrompt)
 """These requests have no reply, and their ID is that of a waiting request."""
+
+NodeMessage = Ping | Probe | SlotMap | WatchConnection | LoadReport | ServerClaim
+"""These address no shard."""
+T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
 
@@ -90,6 +102,16 @@ def _count_previews(message: ToScheduler) -> float:
     return preview_count
 
 
+def _find_session_hint(shard: Shard, request: Submit) -> Reply | None:
+    return shard.admission.find_session_hint(request)
+
+
+def _complete_lookup(
+    shard: Shard, pending: PendingLookup, lookup: asyncio.Task[bool], now: float
+) -> None:
+    shard.complete_lookup(pending, lookup.result(), now)
+
+
 class SchedulerServer:
     def __init__(
         self,
@@ -102,6 +124,7 @@ class SchedulerServer:
     ) -> None:
         self.shards: dict[int, Shard] = {}
         self.dropped_shard_count = 0
+        self.failures = ShardFailures()
         self.scheduler_addresses: list[str] = []
         self.store_heartbeat_at = time.monotonic()
         """When the store last answered a heartbeat."""
@@ -117,16 +140,14 @@ class SchedulerServer:
         self._peers = Peers()
         self.monitor = CellMonitor(store, self._peers)
         self._has_events = asyncio.Event()
-        self.balancing = BalancingDriver(
-            config, cell, self, self._peers, self._stop_on_error, self._has_events.set
-        )
+        self.balancing = BalancingDriver(config, cell, self, self._peers, self._has_events.set)
         self._unflushed_connections: set[rpc.Connection] = set()
         self._announced_change: tuple[int, int] | None = None
         self.slot_maps = StoredSlotMap(store, cell, config, self._apply_slot_map)
         self._model_publisher = ModelPublisher(cell, config, allows_model_rollback)
         self._pipeline = CommitPipeline(store, self._apply_outcomes)
         self._inbox = Inbox()
-        self._failure: Exception | None = None
+        self._store_error: StorePermanentError | None = None
         self._message_count = 0
         self._min_preview_count = MIN_PREVIEWS_PER_GATEWAY
         self._commit_interval_s = 0.0
@@ -140,10 +161,26 @@ class SchedulerServer:
         self, index: int, acquisition: Acquisition, remaining_lease_s: float = 0.0
     ) -> None:
         """`remaining_lease_s` is that of the former owner."""
-        config = self._config
         self.drop_shard(index)
         self._pipeline.cancel_obsolete_commits(self.shards.values())
-        self.shards[index] = Shard(
+        try:
+            shard = self.shards[index] = self._create_shard(index, acquisition)
+            shard.hosts.extend_timeouts(remaining_lease_s)
+            self.monitor.restore_lost_nodes(shard)
+        except Exception as error:
+            self._discard_shard(index, error)
+            return
+        logger.info(
+            "acquired shard %d at epoch %d with %d live programs",
+            *(index, acquisition.epoch, len(shard.programs.live)),
+        )
+        self._configure_shards()
+        self.balancing.repeat_summaries()
+        self._announce()
+
+    def _create_shard(self, index: int, acquisition: Acquisition) -> Shard:
+        config = self._config
+        return Shard(
             index,
             config.policy,
             config.limits,
@@ -155,18 +192,8 @@ class SchedulerServer:
             guard=SlotGuard((self._cell, index), self.slot_maps, self.recovery_version),
             trace_sink=self.traces.records,
             probes=self._peers.probes,
+            quarantine=self.failures.quarantines[index],
         )
-        self.shards[index].hosts.extend_timeouts(remaining_lease_s)
-        self.monitor.restore_lost_nodes(self.shards[index])
-        self._configure_shards()
-        self.balancing.repeat_summaries()
-        logger.info(
-            "acquired shard %d at epoch %d with %d live programs",
-            index,
-            acquisition.epoch,
-            len(self.shards[index].programs.live),
-        )
-        self._announce()
 
     def apply_config(self, config: ClusterConfig, is_requested: bool = True) -> None:
         """Use the models, limits, tenants' settings and retention of a reloaded `config`."""
@@ -180,34 +207,46 @@ class SchedulerServer:
         slot_counts, total_count = slot_map.assignment.count_slots(), slot_map.count_slots()
         removed_counts = slot_map.count_removed_slots()
         self._peers.probes.is_enabled = slot_map.get_fleet_version() >= PROBE_VERSION
-        with self._stop_on_error():
-            for index, shard in self.shards.items():
-                shard_share = slot_counts[self._cell, index] / total_count
-                removed_share = removed_counts[self._cell, index] / total_count
-                shard.pools.min_token_share = removed_share
-                shard.apply_model_table(slot_map.model_table, self.read_clock())
-                shard.set_limits(limits := self._config.limits)
-                shard.prompt_cache.set_limit(limits.prompt_cache_bytes // len(self.shards))
-                shard.set_tenants(self._config.tenants, shard_share, self.read_clock())
 
-    @contextmanager
-    def _stop_on_error(self) -> Iterator[None]:
-        """Discard all shards after an exception, and make `run_commits` raise it.
+        def configure_shard(shard: Shard) -> None:
+            shard_share = slot_counts[self._cell, shard.index] / total_count
+            shard.pools.min_token_share = removed_counts[self._cell, shard.index] / total_count
+            shard.apply_model_table(slot_map.model_table, self.read_clock())
+            shard.set_limits(limits := self._config.limits)
+            shard.prompt_cache.set_limit(limits.prompt_cache_bytes // len(self.shards))
+            shard.set_tenants(self._config.tenants, shard_share, self.read_clock())
 
-        The exception can have left a half-applied change, which must never be committed.
-        """
-        try:
-            yield
-        except Exception as error:
-            self._failure = self._failure or error
-            self.shards.clear()
-            self._has_events.set()
+        self.update_shards(configure_shard)
+
+    def update_shards(self, update: Callable[[Shard], object]) -> None:
+        for shard in list(self.shards.values()):
+            self._update_shard(shard, update)
+
+    def _update_shard(self, shard: Shard, update: Callable[..., T], *arguments: object) -> T | None:
+        """Return `update(shard, *arguments)`, or None if the shard is lost or raises."""
+        if self.shards.get(shard.index) is shard:
+            try:
+                return update(shard, *arguments)
+            except Exception as error:
+                self._discard_shard(shard.index, error)
+        return None
+
+    def _discard_shard(self, index: int, error: Exception) -> None:
+        """`error` can have left a half-applied change, which must never be committed."""
+        if isinstance(error, StorePermanentError):
+            self._store_error = error
+        else:
+            self.failures.record_error(index, error)
+        self.drop_shard(index)
+        self._announce()
+        self._has_events.set()
 
     def drop_shard(self, index: int) -> None:
         shard = self.shards.pop(index, None)
         if shard is not None:
             logger.info("lost shard %d at epoch %d", index, shard.epoch)
-            shard.close()
+            with contain_errors("shard", f"the cleanup of shard {index}"):
+                shard.close()
             self.dropped_shard_count += 1
 
     def _apply_slot_map(self) -> None:
@@ -229,11 +268,9 @@ class SchedulerServer:
         self._handle_inbox(len(self._inbox.requests))
         is_silent = self._peers.has_timed_out(connection, HEARTBEAT_INTERVAL_S)
         peer, watched_peer = self._peers.remove_connection(connection)
-        with self._stop_on_error():
-            for shard in self.shards.values():
-                shard.handle_disconnect(peer, is_silent)
-                if connection.is_closed_by_peer:
-                    shard.hosts.confirm_close(watched_peer)
+        self.update_shards(lambda shard: shard.handle_disconnect(peer, is_silent))
+        if connection.is_closed_by_peer:
+            self.update_shards(lambda shard: shard.hosts.confirm_close(watched_peer))
 
     def count_responsive_peers(self, role: PeerRole) -> int:
         return self._peers.count_responsive_peers(role)
@@ -247,6 +284,8 @@ class SchedulerServer:
         self._message_count += len(messages)
         self._has_events.set()
         inbox, preview_count = self._inbox, 0.0
+        if self.failures.has_suspects:
+            messages = [item for item in messages if not self._refuse_request(connection, item)]
         for message in messages:
             if not isinstance(message, Request):
                 inbox.add_message(connection, message)
@@ -255,7 +294,7 @@ class SchedulerServer:
                 type(message) is Submit
                 and message.is_session_alias
                 and (shard := self.shards.get(message.shard))
-                and (hint := shard.admission.find_session_hint(message))
+                and (hint := self._update_shard(shard, _find_session_hint, message))
             ):
                 connection.send(hint)
             elif (
@@ -272,25 +311,48 @@ class SchedulerServer:
         if preview_count >= self._min_preview_count:  # They need no commit.
             self._handle_inbox(0, connection)
 
+    def _refuse_request(self, connection: rpc.Connection, message: ToScheduler) -> bool:
+        """Return whether `message` is a quarantined request."""
+        if not (
+            isinstance(message, ShardRequest)
+            and self.failures.quarantines[message.shard].has_request(message)
+        ):
+            return False
+        if type(message) not in FOLLOW_UP_TYPES:
+            text = f"an internal error has stopped shard {message.shard} twice for this request"
+            self._send_internal_error(connection, message.request_id, text)
+        return True
+
+    def _send_internal_error(self, connection: rpc.Connection, request_id: int, text: str) -> None:
+        has_code = self.slot_maps.current.get_fleet_version() >= INTERNAL_ERROR_VERSION
+        connection.send(
+            Error(request_id, "internal_error" if has_code else "outcome_unknown", text)
+        )
+
     def _handle_inbox(
         self, max_request_count: int, only_connection: rpc.Connection | None = None
     ) -> None:
-        with self._stop_on_error():
-            for connection, messages in self._inbox.take_messages(only_connection).items():
-                self._handle_messages(connection, messages)
-            if max_request_count and self._inbox.requests:
-                self._handle_requests(self._inbox.take_requests(max_request_count))
-            for shard in self.shards.values():
-                self._pipeline.start_lookup(shard, self._commit_interval_s > 0)
-                self._send_output(shard)
+        for connection, messages in self._inbox.take_messages(only_connection).items():
+            self._handle_messages(connection, messages)
+        if max_request_count and self._inbox.requests:
+            self._handle_requests(self._inbox.take_requests(max_request_count))
+        self.update_shards(self._start_lookup)
+        with contain_errors("task", "the report to the balancer"):
             self.balancing.report_news()
+
+    def _start_lookup(self, shard: Shard) -> None:
+        self._pipeline.start_lookup(shard, self._commit_interval_s > 0)
+        self._send_output(shard)
 
     def _handle_requests(self, requests: list[QueuedRequest]) -> None:
         peers, now = self._peers.ids, self.read_clock()
         for connection, request, size_bytes in requests:
             if (shard := self.shards.get(request.shard)) is not None:
                 self._pipeline.backlog_bytes += size_bytes
-                shard.handle_request(peers[connection], request, now)
+                try:
+                    shard.handle_request(peers[connection], request, now)
+                except Exception as error:
+                    self._discard_shard(shard.index, error)
             elif type(request) not in FOLLOW_UP_TYPES:
                 self._reject_as_not_owner(connection, request.request_id, request.shard)
 
@@ -299,53 +361,59 @@ class SchedulerServer:
         connection.send(Error(request_id, "not_owner", text))
 
     def _handle_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
-        peer, now, shards = self._peers.ids[connection], self.read_clock(), self.shards
+        peer, now = self._peers.ids[connection], self.read_clock()
         for message in messages:
-            if isinstance(message, Ping):
-                self._handle_ping(connection, message)
-                continue
-            if isinstance(message, Probe):
-                self._peers.probes.record_answer(peer, message.number)
-                for item in shards.values():
-                    item.release_probed_retries(now)
-                continue
-            if isinstance(message, SlotMap):
-                self.slot_maps.offer(message)
-                continue
-            if isinstance(message, WatchConnection):
-                self._peers.add_watch(connection, message.client_nonce)
-                continue
-            if isinstance(message, LoadReport):
-                self.balancing.answer_report(connection, message)
-                continue
-            if isinstance(message, ServerClaim):
-                connection.send(self._server_assigner.answer_claim(message, time.monotonic()))
-                continue
-            if (shard := shards.get(message.shard)) is None:
+            if isinstance(message, NodeMessage):
+                with contain_errors("task", f"the handler of a {type(message).__name__}"):
+                    self._handle_node_message(connection, message, now)
+            elif (shard := self.shards.get(message.shard)) is None:
                 if not isinstance(message, (ReportFrame, Hello, Unsubscribe)):
                     self._reject_as_not_owner(connection, message.request_id, message.shard)
-            elif peer in self._peers.leaseless_hosts and isinstance(message, (ReportFrame, Hello)):
-                continue
-            elif isinstance(message, ReportFrame):
-                shard.handle_frame(message, now)
-            elif isinstance(message, Hello):
-                shard.handle_hello(peer, message)
-            elif isinstance(message, Unsubscribe):
-                shard.handle_request(peer, message, now)
-            elif isinstance(message, GetUsage):
-                shard.handle_usage_request(peer, message, now)
             elif isinstance(message, GetStats):
-                connection.send(self._build_stats(shard, message, now))
+                self._send_stats(connection, shard, message, now)
             else:
-                assert not isinstance(message, Request)
-                shard.handle_resize_request(peer, message, now)
+                self._update_shard(shard, self._handle_shard_message, peer, message, now)
+
+    def _handle_node_message(
+        self, connection: rpc.Connection, message: NodeMessage, now: float
+    ) -> None:
+        if isinstance(message, Ping):
+            self._handle_ping(connection, message)
+        elif isinstance(message, Probe):
+            self._peers.probes.record_answer(self._peers.ids[connection], message.number)
+            self.update_shards(lambda shard: shard.release_probed_retries(now))
+        elif isinstance(message, SlotMap):
+            self.slot_maps.offer(message)
+        elif isinstance(message, WatchConnection):
+            self._peers.add_watch(connection, message.client_nonce)
+        elif isinstance(message, LoadReport):
+            self.balancing.answer_report(connection, message)
+        else:
+            connection.send(self._server_assigner.answer_claim(message, time.monotonic()))
+
+    def _handle_shard_message(
+        self, shard: Shard, peer: int, message: ShardRequest | ReportFrame | Hello, now: float
+    ) -> None:
+        if peer in self._peers.leaseless_hosts and isinstance(message, (ReportFrame, Hello)):
+            return
+        if isinstance(message, ReportFrame):
+            shard.handle_frame(message, now)
+        elif isinstance(message, Hello):
+            shard.handle_hello(peer, message)
+        elif isinstance(message, Unsubscribe):
+            shard.handle_request(peer, message, now)
+        elif isinstance(message, GetUsage):
+            shard.handle_usage_request(peer, message, now)
+        else:
+            assert not isinstance(message, (Request, GetStats))
+            shard.handle_resize_request(peer, message, now)
 
     async def run_ticks(self) -> None:
         for tick in count():
             initial_message_count, initial_cpu_s = self._message_count, time.thread_time()
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-            with self._stop_on_error():
-                self._tick_shards(expires_programs=tick % EXPIRY_INTERVAL_TICKS == 0)
+            self.failures.expire_suspects()
+            self._tick_shards(expires_programs=tick % EXPIRY_INTERVAL_TICKS == 0)
             self._peers.update_silent_peers(HEARTBEAT_INTERVAL_S)
             gateway_count = max(self.count_responsive_peers("gateway"), 1)
             self._min_preview_count = MIN_PREVIEWS_PER_GATEWAY * gateway_count
@@ -370,10 +438,12 @@ class SchedulerServer:
         now, retention_s = self.read_clock(), self._config.retention_s
         is_reachable = self.has_store() and self._peers.hears_gateway(HEARTBEAT_INTERVAL_S)
         self._peers.update_slow_peers()
-        self.monitor.record_lost_nodes(
-            self.shards.values(), self.scheduler_addresses, self._wall_clock.get_time()
-        )
-        for shard in self.shards.values():
+        with contain_errors("statistics", "the record of lost nodes"):
+            self.monitor.record_lost_nodes(
+                self.shards.values(), self.scheduler_addresses, self._wall_clock.get_time()
+            )
+
+        def tick_shard(shard: Shard) -> None:
             shard.waiters.silent_peers = self._peers.silent_peers
             shard.hosts.renews_leases = self.has_store()
             shard.hosts.hears_store = time.monotonic() - self.store_heartbeat_at < STORE_SILENCE_S
@@ -386,11 +456,13 @@ class SchedulerServer:
             if expires_programs and retention_s is not None:
                 shard.expire_programs(retention_s)
 
+        self.update_shards(tick_shard)
+
     async def run_pacing(self) -> None:
         await pace_event_loop(lambda: self._message_count, self._config.batch_pause_s)
 
     async def run_commits(self) -> None:
-        """Run until a shard raises an exception or the store a `StorePermanentError`."""
+        """Run until the store raises a `StorePermanentError`."""
         try:
             for cycle in count():
                 await self._has_events.wait()
@@ -401,17 +473,17 @@ class SchedulerServer:
                 self._has_events.clear()
                 deadline = time.monotonic() + self._commit_interval_s / self._cycles_per_commit
                 self._handle_inbox(MAX_REQUESTS_PER_COMMIT // self._cycles_per_commit)
-                if self._failure is not None:
-                    raise self._failure
+                if self._store_error is not None:
+                    raise self._store_error
                 slot_map, shards = self.slot_maps.current, self.shards.values()
-                if proposal := self._model_publisher.propose_slot_map(slot_map, shards):
-                    self.slot_maps.offer(proposal)
+                with contain_errors("task", "the publisher of the model table"):
+                    if proposal := self._model_publisher.propose_slot_map(slot_map, shards):
+                        self.slot_maps.offer(proposal)
                 is_busy = True
                 if cycle % self._cycles_per_commit:
                     self._has_events.set()  # The next cycle commits what this one has changed.
                 elif self._pipeline.has_capacity():
-                    with self._stop_on_error():
-                        is_busy = self._start_commit()
+                    is_busy = self._start_commit()
                 if self._inbox.requests:
                     self._has_events.set()
                 elif is_busy:
@@ -423,28 +495,28 @@ class SchedulerServer:
         """Return whether any shard has needed one."""
         batches = {
             shard: batch
-            for shard in self.shards.values()
-            if (batch := self._send_output(shard, MAX_COMMITS_IN_FLIGHT)) is not None
+            for shard in list(self.shards.values())
+            if (batch := self._update_shard(shard, self._send_output, MAX_COMMITS_IN_FLIGHT))
         }
         self._pipeline.start_commit(batches)
         return bool(batches)
 
     def _apply_outcomes(self) -> None:
         now = self.read_clock()
-        with self._stop_on_error():
-            for shard, outcome in self._pipeline.take_outcomes():
-                self._apply_outcome(shard, outcome, now)
-            for shard, pending, are_absent in self._pipeline.take_lookup_results():
-                if self.shards.get(shard.index) is shard:
-                    shard.complete_lookup(pending, are_absent, now)
+        for shards, commit in self._pipeline.take_outcomes():
+            for position, shard in enumerate(shards):
+                self._update_shard(shard, self._apply_outcome, commit, position, now)
+        for shard, pending, lookup in self._pipeline.take_lookup_results():
+            self._update_shard(shard, _complete_lookup, pending, lookup, now)
         # The next batch can take milliseconds to build, in which the event loop would send nothing.
         while self._unflushed_connections:
             self._unflushed_connections.pop().flush()
         self._has_events.set()
 
-    def _apply_outcome(self, shard: Shard, outcome: Outcome, now: float) -> None:
-        if self.shards.get(shard.index) is not shard:
-            return
+    def _apply_outcome(
+        self, shard: Shard, commit: asyncio.Task[list[Outcome]], position: int, now: float
+    ) -> None:
+        outcome = commit.result()[position]
         if outcome.status != CommitStatus.COMMITTED:
             self.drop_shard(shard.index)
             return
@@ -466,6 +538,15 @@ class SchedulerServer:
         self._unflushed_connections.update(self._peers.send_probes())
         return ready.batch
 
+    def _send_stats(
+        self, connection: rpc.Connection, shard: Shard, request: GetStats, now: float
+    ) -> None:
+        try:
+            connection.send(self._build_stats(shard, request, now))
+        except Exception as error:
+            record_failure("statistics", f"the statistics of shard {shard.index}", error)
+            self._send_internal_error(connection, request.request_id, "the statistics have failed")
+
     def _build_stats(self, shard: Shard, request: GetStats, now: float) -> ShardStats:
         stats = build_stats(
             shard,
@@ -477,6 +558,9 @@ class SchedulerServer:
         )
         settings = self._config.cells[self._cell]
         self.monitor.report_health(stats.load, self.scheduler_addresses, settings)
+        stats.load.failures = self._peers.list_failures()
+        if failures := list_failures():
+            stats.load.failures[f"scheduler {self._name}"] = failures
         return stats
 
     def _build_announcement(self) -> Announcement:

@@ -136,7 +136,8 @@ class Ownership:
         plan = self._plan_owners()
         for row in self._leases.membership.shards:
             is_held = row.shard in self._server.shards or row.shard in self._acquisitions
-            if plan.get(row.shard) == self.incarnation and not is_held:
+            is_due = not (is_held or self._server.failures.is_backing_off(row.shard))
+            if plan.get(row.shard) == self.incarnation and is_due:
                 self._acquisitions[row.shard] = tasks.create_task(self._acquire_shard(row))
 
     async def _acquire_shard(self, row: ShardRow) -> None:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from plas.protocol import rpc
 from plas.protocol.settings import STARTED_STREAM_TIMEOUT_S
+from plas.protocol.statistics import FailureSummary
 from plas.protocol.wire import Announcement, HostSummary, PeerRole, Ping, Probe
 from plas.scheduler.server.round_trips import PeerRoundTrips
 from plas.scheduler.state.probes import PeerProbes
@@ -96,6 +97,14 @@ class Peers:
             for connection, ping in self.pings.items()
             if connection.peer_versions
         ]
+
+    def list_failures(self) -> dict[str, list[FailureSummary]]:
+        """Return those of the cell's hosts and gateways. The gateways of a machine share a name."""
+        failures: dict[str, list[FailureSummary]] = {}
+        for connection, ping in self.pings.items():
+            if ping.failures and (ping.host is not None or ping.role == "gateway"):
+                failures.setdefault(name_node(connection, ping), []).extend(ping.failures)
+        return failures
 
     def hears_gateway(self, tick_s: float) -> bool:
         """Return whether a gateway of any cell is responsive. Other cells' gateways ping rarely."""

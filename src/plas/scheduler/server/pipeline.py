@@ -94,16 +94,16 @@ class CommitPipeline:
             task.add_done_callback(self._handle_task_end)
             self._lookups[task] = shard, pending
 
-    def take_lookup_results(self) -> Iterator[tuple[Shard, PendingLookup, bool]]:
+    def take_lookup_results(self) -> Iterator[tuple[Shard, PendingLookup, asyncio.Task[bool]]]:
         for task in [task for task in self._lookups if task.done()]:
-            yield *self._lookups.pop(task), task.result()
+            yield *self._lookups.pop(task), task
 
-    def take_outcomes(self) -> Iterator[tuple[Shard, Outcome]]:
-        """Yield the outcomes of the oldest commits that have ended, or raise a commit's error."""
+    def take_outcomes(self) -> Iterator[tuple[list[Shard], asyncio.Task[list[Outcome]]]]:
+        """Yield the oldest commits that have ended. Each has one outcome per shard, or an error."""
         while self._commits and self._commits[0][1].done():
             shards, task, size_bytes = self._commits.popleft()
             self._release_bytes(size_bytes)
-            yield from zip(shards, task.result(), strict=True)
+            yield shards, task
 
     def cancel_obsolete_commits(self, owned_shards: Collection[Shard]) -> None:
         """Cancel the commits without any of `owned_shards`, for which later ones would wait."""
