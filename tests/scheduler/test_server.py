@@ -26,6 +26,7 @@ from plas.store.interface import (
     StorePermanentError,
     StoreUnavailableError,
 )
+from tests.injected_errors import InjectedError
 from tests.store.memory_store import MemoryStore
 from tests.store.servers import wait_until
 
@@ -137,26 +138,33 @@ def test_reply_waits_for_all_earlier_commits_in_flight(store):
 
 
 @pytest.mark.parametrize("method_name", ["handle_request", "handle_disconnect", "tick"])
-def test_exception_in_a_shard_stops_the_scheduler_before_another_commit(store, method_name):
+def test_exception_discards_only_its_shard_before_another_commit(method_name):
     async def inject_exception():
         store.is_available = True
         server, connection, commits = start_server(store)
+        server.add_shard(1, database.acquire_shard(1, 0, 1))
         shard = server.shards[0]
 
         def apply_half_of_a_change(*_arguments):
             shard.handle_usage_request(0, GetUsage(0, 0), 0.0)
-            raise ZeroDivisionError
+            raise InjectedError
 
         setattr(shard, method_name, apply_half_of_a_change)
         ticks = asyncio.create_task(server.run_ticks())
         if method_name != "tick":
             server.receive_messages(connection, [build_submit(1)])
             server.forget_connection(connection)
-        with pytest.raises(ZeroDivisionError):
-            await asyncio.gather(commits, ticks)
+        await wait_until(lambda: list(server.shards) == [1])
+        server.accept_connection(connection := RecordingConnection())
+        server.receive_messages(connection, [GetUsage(2, 0), GetUsage(3, 1)])
+        await wait_until(lambda: connection.error_codes == {2: "not_owner", 3: None})
+        assert not commits.done() and not ticks.done()
 
-    asyncio.run(inject_exception())
-    assert store.database.acquire_shard(0, 1, 2).commit_number == 0
+    with closing(MemoryStore()) as database:
+        database.open(Layout(0, 1, 2))
+        store = InterruptedStore(database)
+        asyncio.run(inject_exception())
+        assert database.acquire_shard(0, 1, 2).commit_number == 0
 
 
 def test_permanent_store_error_stops_the_scheduler(store):

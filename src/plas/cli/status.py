@@ -137,6 +137,10 @@ def format_status(url: str, status: dict[str, Any]) -> str:
         )
         summary += "".join(map(line_format.format_map, models))
     summary += "".join(f"\nTier      {line}" for model in models for line in describe_tiers(model))
+    failure_format = (
+        "\nFailure   {node} of cell {cell}: {count:,} of unit {unit}, last {last_cause}"
+    )
+    summary += "".join(map(failure_format.format_map, status.get("contained_failures", ())))
     if count := status.get("unreachable_shard_count"):
         summary += f"\nPartial   these counts lack {count} of the shards, which did not answer"
     if not status["shards"]:

@@ -13,6 +13,7 @@ from plas.gateway.operations.collection import (
     collect_stats,
     parse_cell,
 )
+from plas.gateway.operations.failures import NodeFailures, merge_failures
 from plas.gateway.operations.redundancy import (
     StoreRedundancy,
     list_store_redundancy,
@@ -122,6 +123,8 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     """The nodes that have left so recently that they can be restarting."""
     missing_nodes: dict[int, dict[str, int]]
     """By cell and role, the counts of configured schedulers and gateways that have stopped."""
+    contained_failures: list[NodeFailures]
+    """The exceptions that each node has survived since its start."""
     counters: dict[str, int]
     """Sums of each shard's totals since its last takeover."""
 
@@ -207,6 +210,7 @@ def build_cluster_status(
         missing_servers=merge_missing_servers(answers) if is_operator else {},
         missing_nodes=missing_nodes if is_operator else {},
         departed_nodes=sorted(departed_nodes) if is_operator else [],
+        contained_failures=merge_failures(observed_shards) if is_operator else [],
         counters=dict(counters) if is_operator else {},
     )
 

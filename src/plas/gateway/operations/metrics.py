@@ -22,6 +22,7 @@ from prometheus_client.utils import floatToGoString
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange
 from plas.gateway.operations.collection import StatsByShard, collect_stats, parse_cell
+from plas.gateway.operations.failures import build_failure_metric
 from plas.gateway.operations.shard_states import (
     ObservedShard,
     ObservedState,
@@ -172,6 +173,7 @@ class GatewayCollector(Collector):
         yield from self._collect_shard_states()
         yield from self._collect_shard_totals()
         yield from self._collect_histograms()
+        yield build_failure_metric(self._shards)
 
     def _collect_gateway_metrics(self) -> Iterator[Metric]:
         server, owners = self._gateway.server, self._gateway.owners
