@@ -62,6 +62,7 @@ from plas.scheduler.state.host_prompts import HostPrompts
 from plas.scheduler.state.hosts import HostLinks
 from plas.scheduler.state.probes import PeerProbes
 from plas.scheduler.state.prompt_cache import PromptCache
+from plas.scheduler.state.quarantine import Quarantine
 from plas.scheduler.state.records import LostHost, ShardRecord
 from plas.scheduler.state.trace_records import TraceRecord
 from plas.scheduler.state.usage import UsageTotals
@@ -97,6 +98,7 @@ class Shard:
         guard: SlotGuard | None = None,
         trace_sink: list[TraceRecord] | None = None,
         probes: PeerProbes | None = None,
+        quarantine: Quarantine | None = None,
     ) -> None:
         """`usage_origin` must be random. A log that already has an origin keeps its own."""
         self.index = index
@@ -107,6 +109,7 @@ class Shard:
         self._time_scale = time_scale
         self._ticked_at = now
         self._guard = guard
+        self._quarantine = quarantine or Quarantine()
         self.probes = probes or PeerProbes()
         self._commits = commits = CommitQueue(self.commit_number)
         commits.trace_sink = trace_sink
@@ -189,7 +192,7 @@ class Shard:
             host_prompts,
             has_store=self._log is not None,
         )
-        self.pools = ModelPools(context, replay, self.epoch > 1, now)
+        self.pools = ModelPools(context, replay, self.epoch > 1, now, self._quarantine)
         self.programs = Programs(
             settings.idle_timeout_s,
             self._log,

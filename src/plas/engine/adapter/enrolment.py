@@ -155,7 +155,7 @@ class Enrolment:
         failure.add_done_callback(lambda _: self.stop())
         async with self._task_group:
             self._model.record_variants(self._info)
-            self._host.add_engine(self.engine, failure)
+            self._host.add_engine(self.engine, failure.set_result)
             subscription = self._task_group.create_task(self._subscribe_to_events())
             polling = self._task_group.create_task(self._follow_load())
             salt_test = self._task_group.create_task(self._test_cache_salt())

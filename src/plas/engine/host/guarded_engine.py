@@ -1,6 +1,5 @@
 """Keeps an exception of one server's engine out of the state that the host's engines share."""
 
-import asyncio
 import math
 from collections.abc import Callable
 from typing import TypeVar
@@ -14,26 +13,28 @@ T = TypeVar("T")
 class GuardedEngine:
     """After its first exception, `engine` is never called again, and has no further reports.
 
-    `failure` then has the exception, and the engine's driver must remove it from the host.
+    `on_failure` gets the exception, and the engine's driver must remove it from the host.
     """
 
-    def __init__(self, engine: ShareableEngine, failure: asyncio.Future[Exception]) -> None:
+    def __init__(self, engine: ShareableEngine, on_failure: Callable[[Exception], None]) -> None:
         self.inner = engine
         self.spec, self.reports = engine.spec, engine.reports
-        self._failure = failure
+        self._on_failure = on_failure
+        self._has_failed = False
 
     @property
     def next_event_at(self) -> float:
-        return math.inf if self._failure.done() else self.inner.next_event_at
+        return math.inf if self._has_failed else self.inner.next_event_at
 
     def call_method(self, method: Callable[..., T], *arguments: object) -> T | None:
         """Return the result of `method`, which changes the engine, or None after a failure."""
-        if self._failure.done():
+        if self._has_failed:
             return None
         try:
             result = method(*arguments)
         except Exception as error:
-            self._failure.set_result(error)
+            self._has_failed = True
+            self._on_failure(error)
             self.reports = []  # The new ones can describe a half-applied change.
             return None
         self.spec = self.inner.spec

@@ -151,11 +151,11 @@ class EngineHost:
             connection.send(claim)
 
     def add_engine(
-        self, engine: ShareableEngine, failure: asyncio.Future[Exception] | None = None
+        self, engine: ShareableEngine, on_failure: Callable[[Exception], None] | None = None
     ) -> None:
-        """If given, `failure` gets the first exception of `engine`. See `GuardedEngine`."""
-        if failure is not None:
-            engine = GuardedEngine(engine, failure)
+        """If given, `on_failure` gets the first exception of `engine`. See `GuardedEngine`."""
+        if on_failure is not None:
+            engine = GuardedEngine(engine, on_failure)
         index = engine.spec.engine
         group_index = (self._first_engine_index + index) // self._engines_per_shard
         self._attachments.add_engine(engine, group_index % self._initial_shard_count)

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from plas.protocol.calls import AnyReply, Call, CallStatus
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, UNLISTED_VARIANT_CAUSE, Finished
+from plas.protocol.failures import contain_statistics_errors
 from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
 from plas.protocol.routing import SESSION_SEPARATOR
 from plas.protocol.settings import Limits
@@ -43,6 +44,7 @@ from plas.scheduler.state.history import (
     get_text_bytes,
     measure_result,
 )
+from plas.scheduler.state.quarantine import QUARANTINE_CAUSE
 from plas.scheduler.state.records import CallSummary
 from plas.scheduler.state.retries import (
     MAX_LOSS_COUNT,
@@ -70,6 +72,7 @@ class Lifecycle:
         self._limits = limits
         self._commits = commits
         self._pools = pools.by_model
+        self._quarantine = pools.quarantine
         self._programs = programs
         self._waiters = waiters
         self._recorder = recorder
@@ -105,12 +108,22 @@ class Lifecycle:
             if call.record.cancel_reason is not None:
                 calls += self._terminate_call(call, "cancelled", call.record.cancel_reason, now)
                 continue
+            if self._quarantine.has_call(call.program.key, call.record.call_id):
+                calls += self._terminate_call(call, "failed", QUARANTINE_CAUSE, now, 500)
+                continue
             runnable_calls = self._pools[call.member.model].runnable_calls
             error = None if call.prompt else runnable_calls.resolve_prompt(call)
             if error := error or find_prompt_overflow(call, self._limits):
                 calls += self._terminate_call(call, "failed", error, now)
             else:
                 runnable_calls.enqueue_call(call, now)
+
+    def close_quarantined_attempts(self, program: Program, now: float) -> None:
+        """Charge their ceilings at a takeover, so that no later report is applied to a call."""
+        for attempt in list(program.attempts.values()):
+            if self._quarantine.has_call(program.key, attempt.record.call_id):
+                pool = self._pools[attempt.member.model]
+                _close_attempt(pool, attempt, attempt.record.ceiling_us, None, now)
 
     def cancel_call(self, call: OpenCall, reason: str, now: float) -> None:
         if call.phase is CallPhase.FINAL:  # The cancellation of a dependency has ended it.
@@ -281,6 +294,7 @@ class Lifecycle:
         self._trace_call(call, result, None, now)
         return self._finalize(call, result, b"", now)
 
+    @contain_statistics_errors
     def _trace_call(
         self, call: OpenCall, result: Call, first_token_s: float | None, now: float
     ) -> None:

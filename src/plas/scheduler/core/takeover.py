@@ -81,6 +81,7 @@ class ProgramTakeover:
             link.attempts[attempt_record.attempt_id] = attempt
             program.attempts[attempt_record.attempt_id] = attempt
             member.scheduled_count += 1
+        self._lifecycle.close_quarantined_attempts(program, now)
         unbound = [
             c for c in program.open_calls.values() if not c.blocker_count and c.attempt is None
         ]

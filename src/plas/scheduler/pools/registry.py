@@ -11,6 +11,7 @@ from plas.scheduler.pools.engines import RecentMaximum
 from plas.scheduler.pools.pool import ModelPool, PoolContext
 from plas.scheduler.pools.variants import RESTART_TIMEOUT_S
 from plas.scheduler.state.entities import EngineHandle, OpenCall, PoolMember, Program
+from plas.scheduler.state.quarantine import Quarantine
 from plas.scheduler.state.records import PoolRecord
 
 ATTACH_GRACE_S = 0.5
@@ -28,7 +29,17 @@ logger = logging.getLogger(__name__)
 
 
 class ModelPools:
-    def __init__(self, context: PoolContext, replay: Replay, is_takeover: bool, now: float) -> None:
+    def __init__(
+        self,
+        context: PoolContext,
+        replay: Replay,
+        is_takeover: bool,
+        now: float,
+        quarantine: Quarantine,
+    ) -> None:
+        self.quarantine = quarantine
+        self._excluded_names: set[str] = set()
+        """The engines that are not enrolled because of `quarantine`."""
         self.by_model: dict[str, ModelPool] = {}
         self.table: ModelTable | None = None
         """Without one, as in a simulation, the first engine names the only model."""
@@ -102,6 +113,9 @@ class ModelPools:
 
     def add_engine(self, engine: EngineHandle, now: float) -> None:
         spec = engine.spec
+        if self.quarantine.has_engine(spec.name):
+            self._excluded_names.add(spec.name)
+            return
         if self.table is None and not self.first.model:
             self._name_first_pool(spec.model)
         if (pool := self._listed.get(spec.model)) is not None:
@@ -167,6 +181,9 @@ class ModelPools:
         return self._tenants[0].get(tenant, DEFAULT_TENANT_SETTINGS)
 
     def tick(self, now: float) -> None:
+        if not all(map(self.quarantine.has_engine, self._excluded_names)):
+            self._excluded_names.clear()
+            self._enrol_engines(now)
         for pool in self:
             pool.tick(now)
         self._count_engines(now)

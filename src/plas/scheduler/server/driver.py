@@ -192,6 +192,7 @@ class SchedulerServer:
             guard=SlotGuard((self._cell, index), self.slot_maps, self.recovery_version),
             trace_sink=self.traces.records,
             probes=self._peers.probes,
+            quarantine=self.failures.quarantines[index],
         )
 
     def apply_config(self, config: ClusterConfig, is_requested: bool = True) -> None:
