@@ -168,9 +168,13 @@ def _complete_map(
 
     if resize := fitted.resize:
         resize = replace(resize, target_cells=add_addresses(resize.target_cells))
+    # After an undone restore, a store can have calls that the latest map's settings would not find.
+    all_maps = fitted, *slot_maps.values()
     return replace(
         fitted,
         version=version,
+        fleet_version=max(slot_map.fleet_version for slot_map in all_maps),
+        max_body_bytes=max(slot_map.max_body_bytes for slot_map in all_maps),
         cells=add_addresses(fitted.cells),
         resize=resize,
         min_map_versions={
