@@ -365,3 +365,15 @@ async def test_toast_tables_have_the_vacuum_options_of_their_tables(
         expected = {option for option in options if "vacuum" in option and "analyze" not in option}
         assert expected <= set(toast_options), name
     assert "autovacuum_enabled=false" in {row[0]: row[2] for row in rows}["log_0"]
+
+
+async def test_commit_that_waits_for_its_predecessors_locks_no_shard(postgres, store):
+    """Such a lock would block those predecessors, and each later commit would wait in turn."""
+    await store.acquire_shard(1, 0, 1)
+    commit = asyncio.create_task(store.commit([build_batch(2, shard) for shard in (0, 1)]))
+    query = "SELECT backend_xid FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+    transaction_ids = set()
+    while not commit.done():
+        transaction_ids.update(await asyncio.to_thread(postgres.execute, query))
+    assert {outcome.status for outcome in await commit} == {CommitStatus.COMMIT_MISSING}
+    assert transaction_ids <= {(None,)}

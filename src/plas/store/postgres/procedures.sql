@@ -213,21 +213,28 @@ DECLARE
     found_row record;
     read_bytes bigint;
     message_lsn pg_lsn;
+    sleep_count integer := 0;
 BEGIN
     PERFORM check_writable();
+    -- A pipelined batch waits for its predecessor. If it were sent again instead, the next one would
+    -- overtake it in turn. All waits precede the first lock, which would block those predecessors.
+    FOR i IN 0 .. jsonb_array_length(batches) - 1 LOOP
+        batch_shard := batches[i]['shard']::integer;
+        batch_epoch := batches[i]['epoch']::bigint;
+        batch_number := batches[i]['number']::bigint;
+        WHILE sleep_count < 250 LOOP
+            PERFORM FROM shards WHERE shard = batch_shard
+                AND epoch = batch_epoch AND commit_number < batch_number - 1;
+            EXIT WHEN NOT FOUND;
+            PERFORM pg_sleep(0.001);
+            sleep_count := sleep_count + 1;
+        END LOOP;
+    END LOOP;
     FOR i IN 1 .. jsonb_array_length(batches) LOOP
         batch := batches[i - 1];
         batch_shard := batch['shard']::integer;
         batch_epoch := batch['epoch']::bigint;
         batch_number := batch['number']::bigint;
-        -- A pipelined batch waits for its predecessor. If it were sent again instead, the next one
-        -- would overtake it in turn.
-        FOR attempt IN 1 .. 250 LOOP
-            PERFORM FROM shards WHERE shard = batch_shard
-                AND epoch = batch_epoch AND commit_number < batch_number - 1;
-            EXIT WHEN NOT FOUND;
-            PERFORM pg_sleep(0.001);
-        END LOOP;
         SELECT epoch, commit_number INTO stored FROM shards WHERE shard = batch_shard FOR UPDATE;
         IF (batch ->> 'recovery_version')::bigint < (SELECT restored_at_ms FROM layout) THEN
             statuses[i] := 1;
