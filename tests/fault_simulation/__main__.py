@@ -11,6 +11,7 @@ from functools import partial
 
 from tests.fault_simulation.cluster import Cluster
 from tests.fault_simulation.fleet.classes import ModelClassScenario
+from tests.fault_simulation.fleet.containment import ContainmentScenario
 from tests.fault_simulation.fleet.erasure import ModelErasureScenario, ServerErasureScenario
 from tests.fault_simulation.fleet.models import ModelFleetScenario
 from tests.fault_simulation.fleet.outages import OutageScenario
@@ -61,6 +62,7 @@ def main():
         ("--model-erasure", ModelErasureScenario, "like --model-fleet, with deleted responses"),
         ("--server-erasure", ServerErasureScenario, "like --server-fleet, with deleted responses"),
         ("--outage-fleet", OutageScenario, "like --fleet, with outages of whole cells"),
+        ("--exceptions", ContainmentScenario, "inject exceptions into a fleet of servers"),
         ("--sharing", SharingScenario, "like --fleet, with engines that serve several cells"),
         ("--server-sharing", SharingServerScenario, "like --sharing, with servers"),
         ("--shared-store", SharedStoreScenario, "--server-sharing and --classes, with a KV store"),

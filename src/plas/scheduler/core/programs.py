@@ -4,6 +4,7 @@ from collections import OrderedDict
 
 import msgspec
 
+from plas.protocol.failures import contain_errors
 from plas.protocol.routing import (
     decode_forwarding_record,
     encode_forwarding_record,
@@ -303,7 +304,9 @@ class Programs:
         """Write the program's row in the next commit, and remove the program from memory."""
         if program.is_live:
             if self._commits.trace_sink is not None and not program.open_calls:
-                self._commits.transaction.trace_records.append(build_program_trace(program, now))
+                with contain_errors("statistics", "the trace of a program"):
+                    record = build_program_trace(program, now)
+                    self._commits.transaction.trace_records.append(record)
                 program.record.has_root_span = True
             program.is_live = False
             del self.live[program.key]

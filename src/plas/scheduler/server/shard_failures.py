@@ -28,20 +28,23 @@ def _iterate_arguments(error: Exception) -> Iterator[object]:
     for frame, _ in walk_tb(error.__traceback__):
         arguments = getargvalues(frame)
         yield from map(arguments.locals.get, arguments.args)
+        if arguments.varargs:
+            yield from arguments.locals[arguments.varargs]
 
 
-def find_suspect(error: Exception) -> Suspect | None:
+def list_suspects(error: Exception) -> list[Suspect]:
     """Return the outermost request in the traceback, or else its innermost call or program.
 
+    A request's own call is a second suspect, because a resend can be admitted before it raises.
     An engine is the suspect only of a host's report that concerns no call.
     """
     call: Suspect | None = None
     program: Suspect | None = None
     engine: Suspect | None = None
-    link = None
+    link = request = None
     for value in _iterate_arguments(error):
         if isinstance(value, ShardRequest):
-            return identify_request(value)
+            request = request or value
         if isinstance(value, Work) and link is not None:
             value = link.attempts.get(value.attempt_id)
         if isinstance(value, (OpenCall, Attempt)):
@@ -52,7 +55,11 @@ def find_suspect(error: Exception) -> Suspect | None:
             link = value
         elif isinstance(value, EngineHandle) and link is not None:
             engine = "engine", value.spec.name
-    return call or program or engine
+    if request is None:
+        return [suspect] if (suspect := call or program or engine) else []
+    if call is not None and call[-1] == getattr(request, "call_id", None):
+        return [identify_request(request), call]
+    return [identify_request(request)]
 
 
 class ShardFailures:
@@ -66,14 +73,15 @@ class ShardFailures:
 
     def record_error(self, index: int, error: Exception) -> None:
         record_failure("shard", f"shard {index}", error)
-        if (suspect := find_suspect(error)) is not None:
-            suspects = self.quarantines[index].suspects
-            if (index, suspect) in self._failure_times and suspect not in suspects:
+        suspects, quarantined = list_suspects(error), self.quarantines[index].suspects
+        for suspect in suspects:
+            if (index, suspect) in self._failure_times and suspect not in quarantined:
                 logger.error("shard %d has stopped twice, and quarantines %s", index, suspect)
-                suspects.add(suspect)
-                del self._backoffs[index]  # The cause is gone, so waiting gains nothing.
-            self._failure_times[index, suspect] = time.monotonic()
-            self.has_suspects = True
+                quarantined.add(suspect)
+                self._backoffs.pop(index, None)  # The cause is gone, so waiting gains nothing.
+                break
+        self._failure_times |= {(index, suspect): time.monotonic() for suspect in suspects}
+        self.has_suspects = bool(self._failure_times)
         delay_s = self._backoffs[index].record_failure()
         logger.warning("discarded shard %d, which starts again in %g s", index, delay_s)
 
