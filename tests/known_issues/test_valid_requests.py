@@ -1,0 +1,123 @@
+"""Open bugs in which a valid request fails, or its response lacks something."""
+
+import json
+
+import httpx
+
+from plas.engine.adapter.conversation import assemble_conversation
+from plas.engine.adapter.requests import Request as ServerRequest
+from plas.engine.adapter.requests import encode_request
+from plas.engine.adapter.server_info import ServerInfo
+from plas.protocol import calls
+from plas.runtime.config import GatewaySettings
+from tests.engine.helpers import TIMEOUT_S
+from tests.engine.server_fleet import Fleet
+from tests.engine.server_harness import PROMPT_PARTS
+from tests.fault_simulation.fleet.history import Request
+from tests.fault_simulation.test_cell_outage import send_request
+from tests.gateway.scripted import build_call
+from tests.known_issues.helpers import fetch_response
+from tests.known_issues.marks import check_promise, mark_open_bug, parametrize_trigger
+from tests.known_issues.test_unbounded_work import RESPONSES_TOOLS
+from tests.models.fleet import SIMULATED_MODELS
+from tests.operations.helpers import write_settings
+
+USER = {"role": "user", "content": "a"}
+
+
+def encode_tool_call(tool_call_id, arguments):
+    function = {"name": "run", "arguments": arguments}
+    return json.dumps([{"id": tool_call_id, "type": "function", "function": function}]).encode()
+
+
+def post_json(url, body):
+    return httpx.post(url, json=body, timeout=TIMEOUT_S, trust_env=False)
+
+
+@mark_open_bug("SGLang rejects arguments that are not JSON, and a stored output is not repaired")
+def test_follow_up_of_a_truncated_tool_call_has_valid_arguments_on_sglang():
+    output = build_call(tool_calls=encode_tool_call("id", '{"path": "a'), finish_reason="length")
+    tool_result = b'[{"role":"tool","tool_call_id":"id","content":"error"}]'
+    parts = [calls.PromptPart(PROMPT_PARTS[0].content, output), calls.PromptPart(tool_result, None)]
+    request = ServerRequest(assemble_conversation(parts, b""), 8)
+    body = json.loads(encode_request(request, ServerInfo(kind="sglang", model="m"), None))
+    [tool_call] = body["messages"][1]["tool_calls"]
+    with check_promise():
+        assert tool_call["function"]["arguments"].endswith("}")
+
+
+@mark_open_bug("the guessed history covers `model`, and the shard rejects the missing name first")
+def test_second_array_of_messages_does_not_hide_the_model(start_cluster, tmp_path):
+    cluster = start_cluster("--engines", 2, "--config", write_settings(tmp_path, SIMULATED_MODELS))
+    turns = [{"role": "assistant", "content": "answer"}, USER] * 8
+    messages = [{"role": "user", "content": "word " * 3000}, *turns]
+    url = f"{cluster.url}/v1/chat/completions"
+    body = {"messages": messages, "max_tokens": 1, "model": "large"}
+    post_json(url, {"examples": turns} | body).raise_for_status()
+    response = post_json(url, body | {"examples": turns})
+    with check_promise():
+        assert response.status_code == 200, response.text
+
+
+@parametrize_trigger("retry_id", "the gateway compares the server's random ID", "first", "second")
+def test_deterministic_stream_with_a_tool_call_survives_a_retry(start_scripted, retry_id):
+    scripted = start_scripted(gateway=GatewaySettings(response_start_timeout_s=0.01))
+    body = {"messages": [USER], "temperature": 0, "stream": True}
+    stream = scripted.send("POST", "/v1/chat/completions", body)
+    submit = scripted.owner.receive(calls.Submit)
+    scripted.owner.send_call(submit, "running")
+    scripted.owner.send(calls.TextDelta(submit.request_id, 0, "{", 0, "first", "run"))
+    while "tool_calls" not in (event := stream.read_event()):
+        assert event
+    scripted.owner.send_call(submit, tool_calls=encode_tool_call(retry_id, "{}"))
+    events = stream.read_remaining_events()
+    with check_promise():
+        assert events[-1] == "data: [DONE]"
+
+
+@parametrize_trigger("next_program_id", "a parent must be in the same program", "turn-1", "turn-2")
+def test_follow_up_can_have_its_own_program_id(start_fleet, next_program_id):
+    fleet, body = start_fleet(), {"input": "a", "max_output_tokens": 2}
+    parent = send_request(fleet, Request("POST", "/v1/responses", {"x-program-id": "turn-1"}, body))
+    body["previous_response_id"] = parent.body["id"]
+    headers = {"x-program-id": next_program_id}
+    response = fetch_response(fleet, Request("POST", "/v1/responses", headers, body))
+    with check_promise():
+        assert response.status == 200, response
+
+
+@parametrize_trigger("tools", "a copy has the message limit of one request", [], RESPONSES_TOOLS)
+def test_conversation_can_have_more_messages_than_one_request(start_fleet, monkeypatch, tools):
+    monkeypatch.setattr("plas.gateway.prompts.MAX_MESSAGE_COUNT", 10)
+    fleet, body = start_fleet(), {"input": [USER] * 6, "max_output_tokens": 2, "tools": tools}
+    parent = send_request(fleet, Request("POST", "/v1/responses", {}, body))
+    body["previous_response_id"] = parent.body["id"]
+    response = fetch_response(fleet, Request("POST", "/v1/responses", {}, body))
+    with check_promise():
+        assert response.status == 200, response
+
+
+@mark_open_bug("the field is not forwarded")
+def test_chat_completion_has_the_stop_reason_of_vllm(start_cluster):
+    with Fleet(start_cluster) as fleet:
+        [server] = fleet.create_servers(1)
+        server.final_choice = {"finish_reason": "stop", "stop_reason": "END"}
+        fleet.start("--server-kind=vllm")
+        body = {"messages": [USER], "max_tokens": 2, "stop": ["END"]}
+        response = post_json(f"{fleet.cluster.url}/v1/chat/completions", body).raise_for_status()
+    with check_promise():
+        assert response.json()["choices"][0].get("stop_reason") == "END"
+
+
+@mark_open_bug("a reference inside a cached history is not read again")
+def test_reference_to_an_item_of_a_deleted_response_is_rejected(start_fleet):
+    fleet, body = start_fleet(), {"input": [USER], "simulation": {"output_tokens": 4}}
+    request, response_ids = Request("POST", "/v1/responses", {"x-program-id": "p"}, body), []
+    for _ in range(3):
+        response = send_request(fleet, request).body
+        response_ids.append(response["id"])
+        body["input"] += [{"type": "item_reference", "id": response["output"][0]["id"]}, USER]
+    send_request(fleet, Request("DELETE", f"/v1/responses/{response_ids[0]}"))
+    response = fetch_response(fleet, request)
+    with check_promise():
+        assert response.status == 400, response
