@@ -1,6 +1,5 @@
 """Open bugs in which a command or a route misleads an operator."""
 
-import json
 import logging
 import re
 import secrets
@@ -19,7 +18,13 @@ from plas.admin.backup.sets import check_backup_set
 from plas.deploy.data_directory import CONFIG_FILE
 from plas.launcher.cluster import encode_config
 from plas.protocol.models import find_model
-from plas.runtime.config import CellSettings, ClusterConfig, ConfigError, ModelSettings
+from plas.runtime.config import (
+    CellSettings,
+    ClusterConfig,
+    ConfigError,
+    ModelSettings,
+    StoreMemberSettings,
+)
 from plas.scheduler.server.model_publisher import ModelPublisher
 from plas.store.interface import Layout, StorePermanentError
 from plas.store.migrations.catalog import check_layout
@@ -174,10 +179,10 @@ def test_error_for_an_added_cell_names_initial_cell_count():
 
 @mark_open_bug("the import of psycopg is not guarded")
 def test_store_member_without_its_extra_prints_no_traceback(tmp_path):
-    members = [{"name": f"m{index}", "host": f"127.0.0.{index}"} for index in (1, 2, 3)]
-    cell = {"schedulers": ["127.0.0.1:1"], "store_members": members}
-    config_path = tmp_path / "fleet.json"
-    config_path.write_text(json.dumps({"secret": secrets.token_hex(32), "cells": [cell]}))
+    members = [StoreMemberSettings(f"m{index}", f"127.0.0.{index}") for index in (1, 2, 3)]
+    cell = CellSettings(schedulers=["127.0.0.1:1"], store_members=members)
+    config_path = tmp_path / CONFIG_FILE
+    config_path.write_bytes(encode_config(ClusterConfig([cell], secret=secrets.token_hex(32))))
     script = "import runpy, sys; sys.modules['psycopg'] = None; "
     script += "runpy.run_module('plas', run_name='__main__')"
     options = ["--config", config_path, "--member", "m1", "--data-dir", tmp_path / "store"]
