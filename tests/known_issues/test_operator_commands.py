@@ -180,7 +180,7 @@ def test_error_for_an_added_cell_names_initial_cell_count():
 @mark_open_bug("the import of psycopg is not guarded")
 def test_store_member_without_its_extra_prints_no_traceback(tmp_path):
     members = [StoreMemberSettings(f"m{index}", f"127.0.0.{index}") for index in (1, 2, 3)]
-    cell = CellSettings(schedulers=["127.0.0.1:1"], store_members=members)
+    cell = CellSettings("postgresql://127.0.0.1:1/plas", ["127.0.0.1:2"], store_members=members)
     config_path = tmp_path / CONFIG_FILE
     config_path.write_bytes(encode_config(ClusterConfig([cell], secret=secrets.token_hex(32))))
     script = "import runpy, sys; sys.modules['psycopg'] = None; "
