@@ -5,6 +5,7 @@ import random
 from msgspec.structs import replace
 
 from plas.engine.host.group import EngineGroup
+from plas.engine.host.guarded_engine import GuardedEngine
 from plas.engine.simulated.engine import SimulatedEngine
 from plas.protocol.engines import Dispatch, Drained, EngineSpec, Progress, Stream
 from plas.protocol.frames import CommandFrame
@@ -12,6 +13,7 @@ from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
 from plas.protocol.settings import PolicySettings
 from tests.engine.server_harness import Harness
+from tests.injected_errors import InjectedError, raise_injected_error
 
 
 class Owner:
@@ -90,3 +92,15 @@ def test_delayed_dispatch_does_not_run_on_a_server_that_has_another_model():
     owner.send_commands(0.0, dispatch, replace(dispatch, attempt_id=2, model=harness.info.model))
     assert [work.attempt_id for work in harness.engine.get_work(0.0)] == [2]
     assert {key: item.outcome for key, item in owner.group.results.items()} == {1: "aborted"}
+
+
+def test_snapshot_reports_the_attempts_of_a_failed_engine_as_lost():
+    owner, errors = Owner(), []
+    engine = owner.group.engines[0]
+    owner.group.replace_engine(GuardedEngine(engine, errors.append))
+    owner.send_commands(0.0, build_dispatch(0, 7), build_dispatch(1, 8))
+    engine.snapshot_attempts = raise_injected_error
+    owner.group.handle_frame(CommandFrame(0, 1, 2, 0, None, []), 0.1)
+    attempts = owner._frames[-1].reports[0].attempts
+    outcomes = {item.attempt_id: getattr(item, "outcome", "running") for item in attempts}
+    assert outcomes == {7: "lost", 8: "running"} and list(map(type, errors)) == [InjectedError]

@@ -212,7 +212,7 @@ def test_drain_answers_503_after_its_timeout(start_scripted):
     assert request.response.headers["X-Call-Id"] == submit.call_id
 
 
-def test_reply_that_cannot_be_rendered_fails_only_its_own_request(scripted):
+def test_reply_that_cannot_be_rendered_fails_only_its_own_request(scripted, failure_log):
     broken_request = scripted.send("GET", CALL)
     broken = scripted.owner.receive(calls.GetCall)
     other_request = scripted.send("GET", CALL)
@@ -220,6 +220,7 @@ def test_reply_that_cannot_be_rendered_fails_only_its_own_request(scripted):
     scripted.owner.send(calls.CallState(broken.request_id, build_call(tool_calls=b"[5]")))
     scripted.owner.send_call(other)
     assert broken_request.read_error() == (500, "internal_error")
+    assert failure_log.read().count("contained a failure of the handler of") == 1
     assert other_request.read_json()[0] == 200
 
 

@@ -15,6 +15,7 @@ from plas.gateway.http.server import HttpLimits, HttpServer
 from plas.gateway.http.socket_exchange import SocketExchange
 from plas.runtime.config import ConfigError
 from tests.http.background import TIMEOUT_S, BackgroundLoop, wait_until
+from tests.injected_errors import raise_injected_error
 
 PAGE_BYTES = 100_000
 
@@ -34,7 +35,7 @@ class EchoServer:
         router.add("GET", "/large", lambda exchange: exchange.respond(200, bytes(32 << 20)))
         router.add("GET", "/page", lambda exchange: exchange.respond(200, bytes(PAGE_BYTES)))
         router.add("GET", "/page-later", self._send_page_later)
-        router.add("GET", "/fail", lambda exchange: 1 / 0)
+        router.add("GET", "/fail", raise_injected_error)
         self.server = HttpServer(router.dispatch, HttpLimits(**limits))
         self.port = self.loop.run(self.server.listen("127.0.0.1:0"))
         stack.callback(lambda: self.loop.run(self.server.drain(0)))

@@ -17,6 +17,7 @@ from plas.cli.node_config import load_node_config
 from plas.gateway.server import build_gateway, listen, serve
 from plas.runtime.config import ClusterConfig
 from plas.runtime.reload import start_reloading
+from plas.runtime.supervision import report_loop_error
 from plas.runtime.tuning import tune_interpreter
 
 DEFAULT_ADDRESS = "127.0.0.1:8000"
@@ -61,6 +62,7 @@ async def _run_gateway(config: ClusterConfig, arguments: argparse.Namespace) -> 
         gateway.owners.cells.own_link.directory.listener_id = _build_listener_id(addresses, ports)
     logger.info("listening on %s", ", ".join(addresses))
     tune_interpreter()
+    asyncio.get_running_loop().set_exception_handler(report_loop_error)
     await serve(gateway, drain_requested, gateway.monitors)
 
 

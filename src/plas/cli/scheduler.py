@@ -20,7 +20,7 @@ from plas.runtime.garbage_collection import (
 from plas.runtime.ports import join_address
 from plas.runtime.reload import start_reloading
 from plas.runtime.security import build_credentials, check_listen_address, is_wildcard
-from plas.runtime.supervision import supervise_task
+from plas.runtime.supervision import report_loop_error, supervise_task
 from plas.runtime.tuning import tune_interpreter
 from plas.scheduler.server.driver import SchedulerServer
 from plas.scheduler.server.log_purger import LogPurger
@@ -167,6 +167,7 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
         fatal_types = ConfigError, StorePermanentError
         tasks += (asyncio.create_task(supervise_task(job, fatal_types=fatal_types)) for job in jobs)
         loop = asyncio.get_running_loop()
+        loop.set_exception_handler(report_loop_error)
 
         def start_handover() -> None:
             ownership.is_stopping = True

@@ -11,8 +11,8 @@ from typing import Literal, ParamSpec
 
 from plas.protocol.statistics import FailureSummary
 
-Unit = Literal["shard", "server", "statistics", "task"]
-"""What an exception has cost. `statistics` includes the dashboard and tracing."""
+Unit = Literal["shard", "server", "request", "statistics", "task"]
+"""What an exception has cost. `statistics` includes tracing."""
 
 P = ParamSpec("P")
 
@@ -21,7 +21,7 @@ _counts: Counter[tuple[Unit, str]] = Counter()
 """By unit and cause. The latest one is last."""
 
 
-def record_failure(unit: Unit, subject: str, error: Exception) -> None:
+def record_failure(unit: Unit, subject: str, error: BaseException) -> None:
     """Count `error`. A cause can repeat with every call, so only powers of two are logged."""
     while isinstance(error, ExceptionGroup):
         error = error.exceptions[0]

@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import Awaitable, Callable
+from typing import Any
 
 from plas.protocol.failures import Unit, record_failure
 from plas.runtime.config import ConfigError
@@ -55,3 +56,11 @@ async def supervise_task(
 def start_background_task(run: Callable[[], Awaitable[None]]) -> asyncio.Task[None]:
     """Supervise `run` in a task whose result nobody reads, so that no exception ends it."""
     return asyncio.create_task(supervise_task(run, fatal_types=()))
+
+
+def report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """Count the exception of a callback or of an unsupervised task. A network's error is no bug."""
+    if (error := context.get("exception")) is None or isinstance(error, OSError):
+        loop.default_exception_handler(context)
+    else:
+        record_failure("task", "a callback of the event loop", error)

@@ -138,6 +138,8 @@ class ContainmentScenario(ServerFleetScenario):
             self._run_clients(agent.resubmit_all_calls() for agent in self.agents)
             self._starts_at = None
             self._check_status(before, self._fetch("/v1/cluster").body)
+            if self.point == "engine_report":
+                self._check_quarantine_end()
         self.counts[self.point] += self._error_count
 
     def _wrap_method(self):
@@ -199,6 +201,11 @@ class ContainmentScenario(ServerFleetScenario):
         if self.point != "engine_report":  # Several shards can share that engine.
             assert sum(map(bool, restart_counts)) == is_shard_failure, restart_counts
             assert after["engine_count"] == SHARD_COUNT and not after["unavailable_shard_count"]
+
+    def _check_quarantine_end(self):
+        with patch("plas.scheduler.server.shard_failures.QUARANTINE_S", 0.0):
+            self.simulation.run_for(5.0)
+        assert self._fetch("/v1/cluster").body["engine_count"] == SHARD_COUNT
 
     def _check_histories(self):
         """Only the calls of a failed server run again."""

@@ -14,6 +14,7 @@ from plas.engine.host.server import DRAIN_POLL_INTERVAL_S, EngineHost
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.wire import ServerAssignment, ServerClaim
 from plas.runtime.config import ClusterConfig, ConfigError
+from plas.runtime.supervision import supervise_task
 
 ENROLMENT_TIMEOUT_S = 10.0
 """A new server counts as missing only after this long."""
@@ -73,7 +74,9 @@ class DiscoveredServers:
         """Run until cancelled. Raises `ConfigError` if the source lacks its credentials."""
         try:
             async with self._tasks:
-                self._tasks.create_task(follow_source(self._source, self._accept_urls))
+                self._tasks.create_task(
+                    supervise_task(lambda: follow_source(self._source, self._accept_urls))
+                )
                 while True:
                     self._update_servers()
                     self._send_claim()

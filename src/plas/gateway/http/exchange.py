@@ -1,7 +1,6 @@
 """One request and its response, as handlers see them."""
 
 import asyncio
-import logging
 import math
 import re
 import socket
@@ -11,6 +10,8 @@ from collections.abc import Callable
 from urllib.parse import unquote_plus
 
 import msgspec
+
+from plas.protocol.failures import record_failure
 
 JSON = b"application/json"
 MAX_RETRY_AFTER_S = 60.0
@@ -31,8 +32,6 @@ _ERROR_TYPES = {
     429: "rate_limit_error",
     503: "overloaded_error",
 }
-
-logger = logging.getLogger(__name__)
 
 
 class ErrorDetail(msgspec.Struct, gc=False):
@@ -216,5 +215,5 @@ def convert_exception(error: BaseException, handler_name: str) -> HttpError:
     if isinstance(error, RecursionError):
         # Only JSON codecs recurse. A value that decoded can fail to encode on a deeper call stack.
         return HttpError(400, "invalid_request", f"the body is nested too deeply: {error}")
-    logger.error("the handler of %s failed", handler_name, exc_info=error)
+    record_failure("request", f"the handler of {handler_name}", error)
     return HttpError(500, "internal_error", "the request failed; see the server's log")

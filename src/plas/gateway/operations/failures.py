@@ -12,7 +12,7 @@ class NodeFailures(msgspec.Struct):
     cell: int
     node: str
     unit: str
-    """`shard`, `server`, `statistics` or `task`."""
+    """`shard`, `server`, `request`, `statistics` or `task`."""
     count: int
     last_cause: str
     """The exception's type and source line. The node's log has its traceback."""
