@@ -20,6 +20,7 @@ GATES = {
 withholds it until finalization. A struct's key covers its fields. For a removal, that file is the
 one whose gate has ended the use in the previous version."""
 DROPPABLE_FIELDS = {
+    "protocol.AnswerDetails.parts": "without it, a replay has the default order",
     "protocol.ShardLoad.failures": "without it, the status omits contained failures",
     "protocol.Ping.09": "without it, the status omits contained failures",
     "protocol.FailureSummary": "without it, the status omits contained failures",

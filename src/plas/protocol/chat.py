@@ -53,6 +53,10 @@ class AnswerDetails(msgspec.Struct, gc=False, omit_defaults=True):
     """The server's `refusal` is this many last characters of the text, which follow-ups repeat."""
     is_continuation: bool = False
     """The output continues the last message of its prompt, if that is the assistant's text."""
+    parts: tuple[tuple[int, int], ...] = ()
+    """In the server's order, each part's channel and its end in that channel, or 0 for a tool call.
+
+    It is empty for the default order: the reasoning, the text, the refusal and the tool calls."""
 
 
 _details_decoder = msgspec.json.Decoder(AnswerDetails)
