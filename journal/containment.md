@@ -29,6 +29,7 @@ queue: after a takeover, the resend is admitted and held, so the second tracebac
 is now a second suspect.
 
 An engine is a suspect only in a host's report. In placement, a bad call would otherwise exclude one engine after another.
+The shard hides such an engine from the balancer: with seed 122, a shard whose only engine was in quarantine got no other.
 
 **A server's engine is called through a guard** that makes it inert after its first exception, so the groups that the host's engines
 share finish their event. Simulated engines have no guard.
@@ -37,7 +38,7 @@ share finish their event. Simulated engines have no guard.
 
 `tests/fault_simulation/test_containment.py` raises at 17 points, each after the method's changes, in a cell with 2 schedulers, 4 shards
 and 4 servers on one host. No other program gets an error, no other shard's epoch changes, and only calls of the failed server
-run again. A poisoned call stops its shard exactly twice.
+run again or lose a sampled stream. A poisoned call stops its shard exactly twice.
 
 ## What remains
 

@@ -13,6 +13,10 @@ def test_other_programs_see_no_error(seed, point):
     assert ContainmentScenario(seed, point=point).run()[point]
 
 
+def test_shard_borrows_an_engine_while_its_only_one_is_in_quarantine():
+    assert ContainmentScenario(122).run()["engine_report"]
+
+
 def test_simulation_fails_on_a_contained_exception_that_it_has_not_injected():
     with (
         patch.object(Interval, "get_tenant", side_effect=ZeroDivisionError),

@@ -88,7 +88,10 @@ POISON_CONDITIONS = is_poisoned_call, is_poisoned_request, is_poisoned_attempt
 class StrictClient(HttpClient):
     async def _send_request(self, request):
         response = await super()._send_request(request)
-        assert response.status < 500, f"containment: {request.path} got {response}"
+        if response.error_code == "stream_diverged":
+            self._deployment.diverged_ids.add(response.headers["x-call-id"])
+        else:
+            assert response.status < 500, f"containment: {request.path} got {response}"
         return response
 
 
@@ -126,6 +129,7 @@ class ContainmentScenario(ServerFleetScenario):
             self.deployment = self.deployment_type(
                 simulation, directory, self.identity, self.config, 10_000
             )
+            self.deployment.diverged_ids = set()
             simulation.run_for(15.0)
             self._client = HttpClient(self.deployment, "a", self.rng)
             self._client.timeouts_s = (RECOVERY_LIMIT_S,)
@@ -208,10 +212,11 @@ class ContainmentScenario(ServerFleetScenario):
         assert self._fetch("/v1/cluster").body["engine_count"] == SHARD_COUNT
 
     def _check_histories(self):
-        """Only the calls of a failed server run again."""
+        """Only the calls of a failed server run again, or lose their streamed output."""
         super()._check_histories()
         paths = self.deployment.ledger_directory.iterdir()
         entries = [json.loads(line) for path in paths for line in path.read_bytes().splitlines()]
         retried = {item["call_id"] for item in entries if item["attempt"] > 1}
+        retried |= self.deployment.diverged_ids
         lost = {item["call_id"] for item in entries if item["engine"] == "engine-0/0"}
         assert retried <= (lost if self.unit == "server" else set()), f"containment: {retried}"

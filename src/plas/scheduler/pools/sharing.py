@@ -59,7 +59,8 @@ class EngineSharing:
         self.has_news = False
         engines_by_model: defaultdict[str, list[EngineHandle]] = defaultdict(list)
         for engine in self._pools.iterate_engines():
-            if is_responsive(self._hosts.by_incarnation[engine.incarnation]):
+            link = self._hosts.by_incarnation[engine.incarnation]
+            if is_responsive(link) and not self._pools.quarantine.has_engine(engine.spec.name):
                 engines_by_model[engine.spec.model].append(engine)
         if self._pools.first.model:
             active = self._pools.list_active()  # A retired model's calls can need a loan.
