@@ -232,3 +232,13 @@ def test_error_that_only_one_call_always_gets_is_its_answer(harness, status, att
     submit_calls(harness)
     run_with_errors(harness, 120, lambda item, _: item.program_id == "fatal", status)
     assert list_results(harness) == [("completed", 1), ("failed", attempt_count), ("completed", 1)]
+
+
+def test_cancelled_call_does_not_prolong_the_errors_of_later_ones(harness):
+    harness.submit("cancelled")
+    run_with_errors(harness, 3, lambda *_: True)
+    harness.send(calls.CancelCall, "cancelled")
+    harness.submit("c0")
+    run_with_errors(harness, 30, lambda *_: True)
+    call = harness.get_call("c0")
+    assert (call.status, call.attempt_count) == ("failed", MIN_ERROR_COUNT)

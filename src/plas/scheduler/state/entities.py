@@ -200,7 +200,6 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     error_count: int = 0
     repeated_error_count: int = 0
     first_errored_at: float = 0.0
-    pool_completion_count: int = 0
     retry_at: float = 0.0
     loss_count: int = 0
     shared_loss_count: int = 0

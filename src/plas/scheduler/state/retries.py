@@ -18,6 +18,8 @@ UNANSWERED_STATUSES = (None, 502, 504)
 AMBIGUOUS_ERROR_TIMEOUT_S = 90.0
 """A reset, a timeout or a proxy's error must also recur for this long, as must an error while other
 calls fail too and none completes."""
+RETRY_ERROR_WINDOW_S = 5.0
+"""A call counts as failing until this long after its retry is due."""
 OUTAGE_CALL_COUNT = 8
 """If this many calls fail and none completes, the fleet is the cause."""
 MIN_REJECTION_COUNT = 5
@@ -39,19 +41,30 @@ MAX_LOSS_COUNT = 16
 class PoolOutcomes(msgspec.Struct):
     """What the other calls of a model show about the cause of one call's failures."""
 
-    completion_count: int = 0
-    failing_call_count: int = 0
-    """The calls that have had an error since the latest completion, and are still retried."""
+    retry_times: dict[tuple[str, str], float] = {}
+    """By the program's key and the ID of each call with an error since the latest completion."""
     rejection_recovered_at: float = 0.0
     error_recovered_at: float = 0.0
     """When a call has last completed after a 429 or 503, and after another error."""
 
     def record_completion(self, call: OpenCall, report: Finished, now: float) -> None:
-        self.completion_count, self.failing_call_count = self.completion_count + 1, 0
+        self.retry_times.clear()
         if report.was_rejected or call.rejection_count:
             self.rejection_recovered_at = now
         if call.error_count:
             self.error_recovered_at = now
+
+    def count_failing_calls(self, now: float) -> int:
+        """Return at most `OUTAGE_CALL_COUNT`. A call that has not failed again can be cancelled."""
+        call_count, expired_keys = 0, []
+        for key, retry_at in self.retry_times.items():
+            if now > retry_at + RETRY_ERROR_WINDOW_S:
+                expired_keys.append(key)
+            elif (call_count := call_count + 1) == OUTAGE_CALL_COUNT:
+                break
+        for key in expired_keys:
+            del self.retry_times[key]
+        return call_count
 
 
 def needs_isolation(call: OpenCall, promotion_threshold_s: float, now: float) -> bool:
@@ -92,19 +105,20 @@ def record_failure(call: OpenCall, report: Finished, pool: PoolOutcomes, now: fl
 
 def _record_error(call: OpenCall, status: int | None, pool: PoolOutcomes, now: float) -> bool:
     """Set `call.retry_at`, and return whether the fleet can still be the cause of the errors."""
-    if not call.error_count or call.pool_completion_count != pool.completion_count:
-        call.pool_completion_count = pool.completion_count
-        pool.failing_call_count += 1
-    is_outage = pool.failing_call_count >= OUTAGE_CALL_COUNT
+    pool.retry_times[key := (call.program.key, call.record.call_id)] = now
+    failing_call_count = pool.count_failing_calls(now)
+    is_outage = failing_call_count >= OUTAGE_CALL_COUNT
     if not call.error_count or is_outage or pool.error_recovered_at > call.first_errored_at:
         call.repeated_error_count, call.first_errored_at = 0, now
     call.error_count += 1
     call.repeated_error_count += 1
     if call.error_count > IMMEDIATE_RETRY_COUNT:
         call.retry_at = now + min(1 << call.error_count - IMMEDIATE_RETRY_COUNT, MAX_RETRY_DELAY_S)
-    is_ambiguous = status in UNANSWERED_STATUSES or pool.failing_call_count > 1
+    is_ambiguous = status in UNANSWERED_STATUSES or failing_call_count > 1
     has_timed_out = now - call.first_errored_at >= is_ambiguous * AMBIGUOUS_ERROR_TIMEOUT_S
     is_answer = has_timed_out and call.repeated_error_count >= MIN_ERROR_COUNT
-    can_retry = not is_answer and call.error_count < MAX_ERROR_COUNT
-    pool.failing_call_count -= not can_retry
-    return can_retry
+    if is_answer or call.error_count >= MAX_ERROR_COUNT:
+        del pool.retry_times[key]
+        return False
+    pool.retry_times[key] = max(call.retry_at, now)
+    return True
