@@ -83,12 +83,17 @@ class MockServer:
         """Starts each word of the responses that begin from now on."""
         self.token_interval_s = POLL_INTERVAL_S
         self.token_limit: int | None = None
-        """While set, every response pauses before the token with this index."""
+        """While set, every response pauses before the token with this index. The adapter's
+        canaries are still answered, so a pause of any duration does not count as a hang."""
+        self.is_hung = False
+        """While set, no response gets a token, including those to the canaries."""
         self.final_choice: dict[str, Any] = {}
         """Overrides fields of the last choice of every response."""
         self.scripted_deltas: list[dict[str, Any]] = []
         """Each is the whole output of one of the next responses."""
-        self.open_request_count = self.rejection_count = 0
+        self.open_request_count = 0
+        """Excludes the canaries."""
+        self.rejection_count = 0
         self.max_open_request_count: int | None = None
         """A further request gets status 503, as with vLLM's `--max-num-queued-reqs`."""
         self._host, self._port = host, port
@@ -139,7 +144,8 @@ class MockServer:
             return web.json_response({"error": "the JSON is nested too deeply"}, status=400)
         is_repeated = any(item["messages"] == body["messages"] for item in self.requests)
         instruction = [item for item in body["messages"] if item["role"] == "user"][-1]["content"]
-        if instruction != "Hello" or body.get("max_tokens") not in (1, CANARY_TOKENS):
+        is_canary = instruction == "Hello" and body.get("max_tokens") in (1, CANARY_TOKENS)
+        if not is_canary:
             self.requests.append(dict(body))
             self.headers.append({name.lower(): value for name, value in request.headers.items()})
         if not self.is_valid(body):
@@ -157,8 +163,8 @@ class MockServer:
             message = f"This model's maximum context length is {context_tokens} tokens."
             return web.json_response({"error": {"message": message}}, status=400)
         response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
-        events = self._generate_events(body, instruction, is_repeated)
-        self.open_request_count += 1
+        events = self._generate_events(body, instruction, is_repeated, is_canary)
+        self.open_request_count += not is_canary
         try:
             if not body.get("stream"):
                 return web.json_response(merge_events([event async for event in events]))
@@ -169,11 +175,17 @@ class MockServer:
         except ConnectionError:
             pass  # The adapter has aborted the request.
         finally:
-            self.open_request_count -= 1
+            self.open_request_count -= not is_canary
             await events.aclose()
         return response
 
-    async def _generate_events(self, body: dict[str, Any], instruction: str, is_repeated: bool):
+    def _is_paused(self, token_index: int, is_canary: bool) -> bool:
+        is_at_limit = self.token_limit is not None and token_index >= self.token_limit
+        return self.is_hung or (is_at_limit and not is_canary)
+
+    async def _generate_events(
+        self, body: dict[str, Any], instruction: str, is_repeated: bool, is_canary: bool
+    ):
         if instruction == "abort" and not is_repeated:
             yield {"choices": [{"finish_reason": "abort"}]}
             return
@@ -195,7 +207,7 @@ class MockServer:
         deltas = self._build_deltas(instruction, first_index, body["max_tokens"])
         for index, delta in enumerate(deltas, first_index):
             await asyncio.sleep(self.token_interval_s)
-            while self.token_limit is not None and index >= self.token_limit:
+            while self._is_paused(index, is_canary):
                 await asyncio.sleep(POLL_INTERVAL_S)
             usage["completion_tokens"] += 1
             yield build_event([{"delta": delta}])

@@ -98,7 +98,7 @@ def test_server_that_fails_all_completions_leaves_until_it_recovers(fleet):
 def test_calls_of_a_hung_server_run_elsewhere(fleet):
     hung, *_ = fleet.create_servers(4)
     fleet.start()
-    hung.token_limit = 0
+    hung.is_hung = True
     fleet.submit_calls_reaching(hung, 20, max_tokens=50)
     calls = fleet.wait_for_calls(20)
     assert sum(call.attempt_count - 1 for call in calls) == len(hung.requests) > 0
