@@ -88,7 +88,7 @@ INFERENCE_PATCHES = [
 ]
 # A call leaves the shard's queue only by promotion, and only after three times the threshold.
 STARVATION_PATCHES = [
-    ("policy/binding.py", "() not in blocked", "False"),
+    ("policy/binding.py", "while other_loads and", "while priority_class is BATCH and"),
     ("policy/call_queue.py", "peek(now - threshold_s)", "peek(now - 3 * threshold_s)"),
 ]
 # An agent stops at its first violation, so defects that would mask each other run separately.
