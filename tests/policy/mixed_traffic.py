@@ -108,6 +108,8 @@ class MixedTraffic(ShardSimulation):
         self._clients._send_request = self._send_request
         self._load_ratio = 1.0
         """It multiplies the store's load times. With None, the store has no context."""
+        self._store_rng = random.Random(rng.random())
+        """Separate, so that the store's faults do not depend on the order of the requests."""
         self._work_us, self._charges_us = Counter(), Counter()
         self.bound_s = 0.0
         self.counts = Counter()
@@ -159,8 +161,8 @@ class MixedTraffic(ShardSimulation):
             self.bound_s = max(self.bound_s, self._get_policy().get_worst_case_bound_s())
 
     def _handle_sample(self, _):
-        if self.rng.random() < 0.1:
-            self._load_ratio = self.rng.choice([None, 1.0, 1.0, 100.0])
+        if self._store_rng.random() < 0.1:
+            self._load_ratio = self._store_rng.choice([None, 1.0, 1.0, 100.0])
         policy = self._get_policy()
         self.counts["store" if policy._placement.has_store else "no_store"] += 1
         if len(self.tenants) == 1:
