@@ -29,6 +29,19 @@ lost in the cut. The SDKs state their timeouts, so a gateway now ends an unstrea
 
 All timeouts run on one clock, which stops while the shard has no gateway, no store or a stalled commit, and during a pause.
 
+## Cost
+
+Calls of one token without an ID, on one SQLite scheduler and two gateways, alternately three times on a machine with a load average of 25 to 30:
+
+| | With probes | Without |
+|---|---|---|
+| Median latency, one call at a time, ms | 10.1, 12.1, 12.6 | 9.1, 11.0, 9.8 |
+| Median latency at 400 calls/s, ms | 18.1, 24.9, 22.7 | 16.9, 19.1, 18.0 |
+| Scheduler CPU per call, µs | 1,325, 1,246, 1,279 | 1,263, 1,250, 1,237 |
+| Gateway CPU per call, µs | 862, 817, 863 | 796, 767, 746 |
+
+A stream's output does not wait, only its final event. Calls with an ID cause no probe.
+
 ## What cannot be known
 
 A result that has left the scheduler is either read by its client or lost on the way. The scheduler then gets the same messages if

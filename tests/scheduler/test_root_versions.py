@@ -52,3 +52,14 @@ def test_key_in_a_session_omits_the_cache_key_only_after_the_finalization(harnes
     for cache_key in ["a"] if version == FORMER_VERSION else ["a", "b", None]:
         reply = submit_with_cache_key(harness, cache_key)
         assert (reply.program_id, reply.call.status) == (program_id, "completed")
+
+
+def test_generated_id_that_is_absent_under_a_former_root_is_not_taken_for_expired(harness):
+    """A gateway that has just started can still have the former version."""
+    set_fleet_version(harness, CANONICAL_KEY_VERSION)
+    call_id, fields = "plas-" + "0" * 20, {"request_hash": b"hash", "retry_key": b""}
+    replies = [
+        submit(harness, "p", call_id, root_version=version, **fields)
+        for version in (FORMER_VERSION, CANONICAL_KEY_VERSION)
+    ]
+    assert [reply.code for reply in replies] == ["root_outdated", "program_deleted"]

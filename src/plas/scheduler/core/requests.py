@@ -137,12 +137,13 @@ class RequestHandler:
         if request.is_inferred or request.is_lookup:
             waiter.program_id = target.program_id
         call = submission.find_submitted_call(target, request)
+        is_root_outdated = 0 < request.root_version < root_version
         if call is not None:
             if request.retry_key:
                 _check_claimant(target, request.call_id, request.call_id)
             self._admission.record_resubmission(target, request, call, now)
             self._watch_call(target, call, waiter, now, is_resend=bool(request.retry_key))
-        elif _repeats_expired_call(program, request):
+        elif _repeats_expired_call(program, request, is_root_outdated):
             raise RequestError("program_deleted", describe_expired_call(request.call_id))
         elif request.is_lookup:
             raise _build_unknown_call_error(target, request.call_id)
@@ -154,7 +155,7 @@ class RequestHandler:
                 self._send_result(abandoned.program, abandoned.call, waiter)
             else:
                 self._watch_call(abandoned.program, abandoned.call, waiter, now)
-        elif 0 < request.root_version < root_version:
+        elif is_root_outdated:
             raise RequestError("root_outdated", "the fleet version has changed the call's root")
         elif target is not program and get_root(target.key) != get_root(program.key):
             # A resend must compute the call key of `target`, and reach its shard after a resize.
@@ -425,9 +426,9 @@ def _collides_with_explicit_program(program: Program, request: calls.Submit) -> 
     )
 
 
-def _repeats_expired_call(program: Program, request: calls.Submit) -> bool:
+def _repeats_expired_call(program: Program, request: calls.Submit, is_root_outdated: bool) -> bool:
     """Return whether a client names a generated call ID, in the last program that can have it."""
-    is_guess = request.requires_program and not program.record.call_count
+    is_guess = is_root_outdated or (request.requires_program and not program.record.call_count)
     is_repeat = request.is_indexed or (bool(request.request_hash) and not is_guess)
     return is_repeat and is_generated_call_id(request.call_id)
 
