@@ -5,6 +5,7 @@ from typing import Annotated, Any
 import msgspec
 
 from plas.protocol.chat import FunctionCall, ToolCall, get_token_count, is_json
+from plas.protocol.engines import REASONING_CHANNEL, REFUSAL_CHANNEL, TEXT_CHANNEL
 
 TokenCount = Annotated[int, msgspec.Meta(ge=0, le=1 << 26)]
 
@@ -124,6 +125,8 @@ class Completion(msgspec.Struct, gc=False):
     """Each has repeated the name of its call, as another call or as a further fragment."""
     _has_id_per_call: bool = False
     """A fragment has come without a new ID."""
+    _text_parts: list[tuple[int, int, int]] = []
+    """For each part that is no tool call: its channel, its start, and the tool calls before it."""
 
     def add_chunk(self, chunk: Chunk) -> None:
         if isinstance(chunk.model, str) and chunk.model:
@@ -147,23 +150,53 @@ class Completion(msgspec.Struct, gc=False):
             reasoning = delta.reasoning or delta.reasoning_content
             text = delta.content
             refusal = delta.refusal if isinstance(delta.refusal, str) else ""
-            self.refusal += refusal
             if text or reasoning or refusal or delta.tool_calls:
                 self.has_output, self.final_token_count = True, None
                 if not reported_tokens:
                     self.token_count += 1
             if reasoning:
+                self._select_part(REASONING_CHANNEL, len(self.reasoning))
                 self.reasoning += reasoning
+            if text:
+                self._select_part(TEXT_CHANNEL, len(self.text))
+                self.text += text
+            if refusal:
+                self._select_part(REFUSAL_CHANNEL, len(self.refusal))
+                self.refusal += refusal
             for tool_call_delta in delta.tool_calls or ():
                 self._add_tool_call_delta(tool_call_delta)
-            if text:
-                self.text += text
             if choice.finish_reason:
                 self.finish_reason = choice.finish_reason
                 if isinstance(stop := choice.stop_reason or choice.matched_stop, str):
                     self.stop_sequence = stop
         if chunk.usage is not None:
             self.final_token_count = chunk.usage.completion_tokens
+
+    def get_texts(self) -> dict[int, str]:
+        """Return the output of each channel that is no tool call, in the default order."""
+        return {
+            REASONING_CHANNEL: self.reasoning,
+            TEXT_CHANNEL: self.text,
+            REFUSAL_CHANNEL: self.refusal,
+        }
+
+    def list_parts(self) -> list[tuple[int, int]]:
+        """Return the `AnswerDetails.parts`, also if they are in the default order."""
+        ends = {channel: len(text) for channel, text in self.get_texts().items()}
+        parts: list[tuple[int, int]] = []
+        tool_end = len(self.tool_calls)
+        for channel, start, tool_count in reversed(self._text_parts):
+            parts += ((index, 0) for index in reversed(range(tool_count, tool_end)))
+            parts.append((channel, ends[channel]))
+            ends[channel], tool_end = start, tool_count
+        return [(index, 0) for index in range(tool_end)] + parts[::-1]
+
+    def count_started_tool_calls(self) -> int:
+        """A name can be incomplete until the arguments start."""
+        for index, tool_call in enumerate(self.tool_calls):
+            if not (tool_call.function.name and tool_call.function.arguments):
+                return index
+        return len(self.tool_calls)
 
     def find_tool_call(self, server_index: int | None) -> int | None:
         """Return the index of the tool call that a delta without an ID extends, if any."""
@@ -179,6 +212,12 @@ class Completion(msgspec.Struct, gc=False):
         length = len(self.reasoning) + len(self.text)
         length += sum(len(tool_call.function.arguments) for tool_call in self.tool_calls)
         return self.token_count * len(self.reasoning) // (length or 1)
+
+    def _select_part(self, channel: int, offset: int) -> None:
+        """Start a part at `offset`, unless the last one is of `channel`."""
+        parts, tool_count = self._text_parts, self.count_started_tool_calls()
+        if not parts or parts[-1][0] != channel or parts[-1][2] != tool_count:
+            parts.append((channel, offset, tool_count))
 
     def _add_tool_call_delta(self, delta: ToolCallDelta) -> None:
         index, latest_id = delta.index, self._latest_ids.get(delta.index, "")

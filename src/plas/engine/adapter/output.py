@@ -9,13 +9,7 @@ from plas.engine.adapter.chunks import Chunk, Completion
 from plas.engine.adapter.runs import Run, TokenClock, start_run
 from plas.engine.adapter.token_collector import TokenCollector
 from plas.protocol.chat import AnswerDetails, ToolCall, is_json
-from plas.protocol.engines import (
-    REASONING_CHANNEL,
-    REFUSAL_CHANNEL,
-    TEXT_CHANNEL,
-    Dispatch,
-    OutputDelta,
-)
+from plas.protocol.engines import TEXT_CHANNEL, Dispatch, OutputDelta
 from plas.protocol.token_data import encode_token_data
 from plas.protocol.tool_call_ids import shorten_server_id
 
@@ -68,7 +62,8 @@ class Output:
     def encode_details(self, is_continuation: bool) -> bytes:
         """Return `Finished.details`."""
         usage, refusal = self.completion.usage, self.completion.refusal
-        if usage is None and not (refusal or is_continuation):
+        parts = self._list_reordered_parts()
+        if usage is None and not (refusal or is_continuation or parts):
             return b""
         details = AnswerDetails(
             usage.prompt_tokens_details if usage else None,
@@ -76,6 +71,7 @@ class Output:
             self.completion.has_null_content,
             len(refusal),
             is_continuation,
+            parts,
         )
         return msgspec.json.encode(details)
 
@@ -94,21 +90,7 @@ class Output:
     def take_deltas(self) -> list[OutputDelta]:
         """Return the output that has not been streamed."""
         self._flush_run()
-        completion = self.completion
-        deltas = [
-            self._take_delta(REASONING_CHANNEL, completion.reasoning),
-            self._take_delta(TEXT_CHANNEL, completion.text),
-            self._take_delta(REFUSAL_CHANNEL, completion.refusal),
-        ]
-        deltas = [*self._take_token_deltas(), *(delta for delta in deltas if delta.text)]
-        for index, tool_call in enumerate(self._list_tool_calls()):
-            if not (tool_call.function.name and tool_call.function.arguments):
-                break  # The name can be incomplete until the arguments start.
-            delta = self._take_delta(index, tool_call.function.arguments)
-            if not delta.offset:
-                delta.tool_call_id, delta.tool_name = tool_call.id, tool_call.function.name
-            if delta.text:
-                deltas.append(delta)
+        deltas = [*self._take_token_deltas(), *self._take_part_deltas()]
         self._update_previews()
         return deltas
 
@@ -131,10 +113,36 @@ class Output:
                 self._streamed_lengths[channel] = len(values)
                 yield OutputDelta(channel, offset, msgspec.json.encode(values[offset:]).decode())
 
-    def _take_delta(self, channel: int, text: str) -> OutputDelta:
-        offset = self._streamed_lengths.get(channel, 0)
-        self._streamed_lengths[channel] = len(text)
-        return OutputDelta(channel, offset, text[offset:])
+    def _take_part_deltas(self) -> Iterator[OutputDelta]:
+        """These have the order of the result's parts, so that a stream equals its replay.
+
+        Clients take the next part for the end of a tool call, so it waits for whole arguments.
+        """
+        texts = self.completion.get_texts()
+        tool_calls = self._list_tool_calls()[: self.completion.count_started_tool_calls()]
+        texts.update(enumerate(tool_call.function.arguments for tool_call in tool_calls))
+        previous_channel, is_open = TEXT_CHANNEL, not self.completion.finish_reason
+        for channel, end in self.completion.list_parts():
+            if channel not in texts:
+                return
+            offset, end = self._streamed_lengths.get(channel, 0), end or len(texts[channel])
+            if offset < end:
+                if is_open and previous_channel >= 0 and not is_json(texts[previous_channel]):
+                    return
+                self._streamed_lengths[channel] = end
+                delta = OutputDelta(channel, offset, texts[channel][offset:end])
+                if channel >= 0 and not offset:
+                    tool_call = tool_calls[channel]
+                    delta.tool_call_id, delta.tool_name = tool_call.id, tool_call.function.name
+                yield delta
+            previous_channel = channel
+
+    def _list_reordered_parts(self) -> tuple[tuple[int, int], ...]:
+        """Return `AnswerDetails.parts`."""
+        parts, texts = self.completion.list_parts(), self.completion.get_texts()
+        default_parts = [(channel, len(text)) for channel, text in texts.items() if text]
+        default_parts += ((index, 0) for index in range(len(self.completion.tool_calls)))
+        return () if parts == default_parts else tuple(parts)
 
     def _list_tool_calls(self) -> list[ToolCall]:
         """Return the tool calls, with an ID in place of any that is missing or too long."""

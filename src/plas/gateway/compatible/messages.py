@@ -21,6 +21,7 @@ from plas.gateway.compatible.messages_request import (
     encode_tools_message,
     translate_request,
 )
+from plas.gateway.compatible.output_parts import list_output_parts
 from plas.gateway.compatible.rendering import EncodedObject, Renderer, encode_arguments_object
 from plas.gateway.compatible.requests import (
     Api,
@@ -121,10 +122,14 @@ class MessageRenderer(Renderer):
 
     def render_response(self, call: Call) -> bytes:
         message = self._build_empty_message(call, _build_usage(call))
-        if call.reasoning:
-            message.content.append(ThinkingBlock(call.reasoning, SIGNATURE))
-        message.content += map(TextBlock, filter(None, split_refusal(call.text, call.details)))
-        message.content += map(_build_tool_use, self._decode_tool_calls(call))
+        tool_calls = self._decode_tool_calls(call)
+        for channel, _, text in list_output_parts(call, len(tool_calls)):
+            if channel >= 0:
+                message.content.append(_build_tool_use(tool_calls[channel]))
+            elif channel == REASONING_CHANNEL:
+                message.content.append(ThinkingBlock(text, SIGNATURE))
+            else:
+                message.content.append(TextBlock(text))
         message.stop_reason, message.stop_sequence = _get_stop_reason(call), call.stop_sequence
         return _encode(message)
 

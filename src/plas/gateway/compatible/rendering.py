@@ -8,6 +8,7 @@ from typing import Annotated
 import msgspec
 from msgspec import UNSET, UnsetType
 
+from plas.gateway.compatible.output_parts import OutputPart, list_output_parts
 from plas.gateway.compatible.token_stream import TokenStream
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.prompts import BATCH_TIER
@@ -146,19 +147,27 @@ class Renderer(ABC):
         for channel, sent_text in self._sent_texts.items():
             if not texts[channel].startswith(sent_text):
                 raise build_divergence_error()
-        events = b""
-        if self._channel is not None:
-            events = self._extend_channel(self._channel, 0, texts.pop(self._channel))
-        for channel, text in texts.items():
-            if 0 <= channel < len(self._sent_tools):
-                if late_text := text[len(self._sent_texts[channel]) :]:
-                    events += self._render_late_arguments(channel, late_text)
-                continue
-            if channel >= 0:
-                events += self._start_tool(channel, *tools[channel])
-            if text:
-                events += self._extend_channel(channel, 0, text)
-        return events + self._render_final_events(call)
+        parts = list_output_parts(call, len(tools))
+        events = [self._complete_open_part(parts, texts)]
+        for channel, offset, text in parts:
+            if channel < 0:
+                events.append(self._extend_channel(channel, offset, text))
+            elif channel >= len(self._sent_tools):
+                events.append(self._start_tool(channel, *tools[channel]))
+                events.append(self._extend_channel(channel, 0, texts[channel]))
+            elif late_text := texts[channel][len(self._sent_texts[channel]) :]:
+                events.append(self._render_late_arguments(channel, late_text))
+        return b"".join(events) + self._render_final_events(call)
+
+    def _complete_open_part(self, parts: list[OutputPart], texts: dict[int, str]) -> bytes:
+        """It precedes the rest of earlier parts, which the previews can have missed."""
+        if (channel := self._channel) is None:
+            return b""
+        if channel >= 0:
+            return self._extend_channel(channel, 0, texts[channel])
+        sent_length = len(self._sent_texts[channel])
+        *_, part = (part for part in parts if part.channel == channel and part.offset < sent_length)
+        return self._extend_channel(*part)
 
     def _get_service_tier(
         self, call: Admitted | Call, interactive_name: str = "default", batch_name: str = BATCH_TIER

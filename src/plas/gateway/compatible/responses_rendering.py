@@ -1,7 +1,6 @@
 """Results and streams in the format of the OpenAI Responses API."""
 
 import time
-from typing import cast
 
 import msgspec
 
@@ -12,6 +11,7 @@ from plas.gateway.compatible.custom_tools import (
 )
 from plas.gateway.compatible.delivery import build_call_error
 from plas.gateway.compatible.errors import StreamedError, build_openai_detail, is_context_overflow
+from plas.gateway.compatible.output_parts import OutputPart, list_output_parts
 from plas.gateway.compatible.rendering import (
     DeltaTemplate,
     Renderer,
@@ -42,7 +42,6 @@ from plas.gateway.compatible.responses_chain import (
     build_previous_response_error,
 )
 from plas.gateway.compatible.responses_tools import TOOL_SEARCH
-from plas.gateway.compatible.token_stream import TokenStream
 from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import HttpError
 from plas.protocol.calls import Admitted, Call
@@ -51,7 +50,6 @@ from plas.protocol.chat import (
     decode_tool_calls,
     get_token_count,
     is_json,
-    split_refusal,
 )
 from plas.protocol.engines import LOGPROBS_CHANNEL, REASONING_CHANNEL, REFUSAL_CHANNEL, TEXT_CHANNEL
 from plas.protocol.token_data import decode_token_data
@@ -113,23 +111,27 @@ class ResponseRenderer(Renderer):
     def render_response(self, call: Call) -> bytes:
         self._identify_response(call)
         status, output = self._complete_response(call), self._response.output
-        if call.reasoning:
-            item_id = self._build_item_id(REASONING_CHANNEL)
-            output.append(ReasoningItem(item_id, "completed", [ReasoningText(call.reasoning)]))
-        text, refusal = split_refusal(call.text, call.details)
-        if text or not (refusal or call.tool_calls):
-            item_id = self._build_item_id(TEXT_CHANNEL)
-            self._item_indexes[TEXT_CHANNEL] = len(output)
-            logprobs = decode_token_data(call.token_data).logprobs or msgspec.UNSET
-            output.append(MessageItem(item_id, "completed", [OutputText(text, [], logprobs)]))
-        if refusal:
-            item_id = self._build_item_id(REFUSAL_CHANNEL)
-            output.append(MessageItem(item_id, "completed", [Refusal(refusal)]))
+        tool_calls = self._decode_tool_calls(call)
+        parts = list_output_parts(call, len(tool_calls))
+        if not (call.text or tool_calls):
+            parts.append(OutputPart(TEXT_CHANNEL))
         self._verbatim_channels = self._find_cut_inputs(call)
-        for index, tool_call in enumerate(self._decode_tool_calls(call)):
-            item = self._build_tool_item(index, tool_call.id, tool_call.function.name)
-            self._complete_tool_item(index, item, tool_call.function.arguments)
+        for channel, _, text in parts:
+            item: OutputItem
+            if channel >= 0:
+                function = tool_calls[channel].function
+                item = self._build_tool_item(channel, tool_calls[channel].id, function.name)
+                self._complete_tool_item(channel, item, function.arguments)
+            elif channel == REASONING_CHANNEL:
+                item = ReasoningItem(
+                    self._build_item_id(channel), "completed", [ReasoningText(text)]
+                )
+            else:
+                content = Refusal(text) if channel == REFUSAL_CHANNEL else OutputText(text, [])
+                item = MessageItem(self._build_item_id(channel), "completed", [content])
+            self._item_indexes[channel] = len(output)
             output.append(item)
+        self._assign_logprobs(call)
         if not call.tool_calls:
             output[-1].status = status
         return _encode(self._response)
@@ -243,21 +245,20 @@ class ResponseRenderer(Renderer):
         if not call.text and not call.tool_calls:
             events = self._add_text_item(TEXT_CHANNEL, 0)
             self._channel, self._sent_texts[TEXT_CHANNEL] = TEXT_CHANNEL, ""
-        if self._tokens and self._tokens.has_unsent_values(LOGPROBS_CHANNEL):
-            events += self._render_last_logprobs(self._tokens)
+        has_logprobs = self._tokens and self._tokens.has_unsent_values(LOGPROBS_CHANNEL)
+        if has_logprobs and self._channel == TEXT_CHANNEL:
+            events += self._render_delta_event(TEXT_CHANNEL, "")
         status = self._complete_response(call)
-        # A result does not show whether its text followed its tool calls.
         events += self._finish_item("completed" if call.tool_calls else status)
+        self._assign_logprobs(call)
         return events + self._render_event(status, response=self._response)
 
-    def _render_last_logprobs(self, tokens: TokenStream) -> bytes:
-        """As on servers, a message has those of all tokens, also of reasoning and tool calls."""
-        if self._channel == TEXT_CHANNEL:
-            return self._render_delta_event(TEXT_CHANNEL, "")
-        if (index := self._item_indexes.get(TEXT_CHANNEL)) is not None:
-            part = cast(OutputText, cast(MessageItem, self._response.output[index]).content[0])
-            part.logprobs = [*(part.logprobs or ()), *tokens.take_values(LOGPROBS_CHANNEL)]
-        return b""
+    def _assign_logprobs(self, call: Call) -> None:
+        """As on servers, one message has those of all tokens, also of reasoning and tool calls."""
+        logprobs = decode_token_data(call.token_data).logprobs
+        for item in self._response.output:
+            if isinstance(item, MessageItem) and isinstance(item.content[0], OutputText):
+                item.content[0].logprobs, logprobs = logprobs or msgspec.UNSET, []
 
     def _add_text_item(self, channel: int, offset: int) -> bytes:
         item_id, is_text = self._build_item_id(channel), channel != REASONING_CHANNEL
