@@ -31,3 +31,25 @@ def test_lookup_that_fails_after_its_connection_timeout_is_ignored():
     command = [sys.executable, "-c", SCRIPT]
     result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
     assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_exception_of_an_abandoned_task_does_not_stop_the_host():
+    script = """
+import asyncio, uvloop
+from plas.engine.host.process import run_until_stopped
+
+class InjectedError(Exception):
+    pass
+
+async def fail_probe():
+    raise InjectedError
+
+async def abandon_probe():
+    asyncio.create_task(fail_probe())
+    for _ in range(10):
+        await asyncio.sleep(0)
+
+uvloop.run(run_until_stopped([abandon_probe()], asyncio.Event().wait))
+"""
+    result = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+    assert result.returncode == 0 and "contained a failure of a task" in result.stderr

@@ -7,6 +7,7 @@ import socket
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any
 
+from plas.protocol.failures import record_failure
 from plas.runtime.tuning import tune_interpreter
 
 COLLECTED_GROWTH_COUNT = 400_000
@@ -39,6 +40,8 @@ async def run_until_stopped(
             logger.debug("an abandoned DNS lookup has failed: %s", error)
         elif error is None or callback_failure.done():
             loop.default_exception_handler(context)
+        elif "future" in context:  # It is a server's probe or lookup, whose callers have left.
+            record_failure("task", "a task whose result nobody has read", error)
         else:
             callback_failure.set_exception(error)
 
