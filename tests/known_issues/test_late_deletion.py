@@ -6,6 +6,7 @@ from plas.scheduler.log import compaction
 from plas.scheduler.log.compaction import LogLimits
 from tests.known_issues.marks import check_promise, parametrize_trigger
 from tests.scheduler.test_log_purge import run_program
+from tests.scheduler.test_lost_data import lose_program
 from tests.scheduler.test_retention import RETENTION_S, advance_with_retention
 
 EXPIRY_BATCH_SIZE = 4
@@ -84,3 +85,15 @@ def test_log_stays_within_twice_its_size_limit(build_harness, monkeypatch, count
         max_log_bytes = max(max_log_bytes, sum(len(batch.prompts) for batch in retained))
     with check_promise():
         assert max_log_bytes <= 2 * limits.retained_bytes
+
+
+@parametrize_trigger("is_row_lost", "only the program's row names its results")
+def test_deletion_removes_the_results_of_a_program(harness, is_row_lost):
+    run_program(harness, "p")
+    if is_row_lost:
+        lose_program(harness)
+    assert harness.send(calls.DeleteProgram)[0].status == "deleted"
+    harness.advance(PURGE_DURATION_S, harness.host)
+    [(result_count,)] = harness.database._connection.execute("SELECT count(*) FROM results")
+    with check_promise():
+        assert result_count == 0

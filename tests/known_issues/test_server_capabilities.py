@@ -9,11 +9,13 @@ from msgspec.structs import replace
 from plas.protocol.engines import Dispatch
 from plas.protocol.models import ModelEntry, ModelTable
 from plas.scheduler.pools.variants import RESTART_TIMEOUT_S
+from plas.scheduler.state.retries import OUTAGE_CALL_COUNT
 from tests.engine.helpers import build_request, wait_until
 from tests.engine.server_fleet import Fleet
 from tests.fault_simulation.fleet.agents import TOOLS
 from tests.known_issues.marks import check_promise, mark_open_bug, parametrize_trigger
 from tests.operations.helpers import submit_call
+from tests.scheduler.test_retry_limits import run_with_errors
 
 
 @pytest.fixture
@@ -101,3 +103,14 @@ def test_llama_cpp_router_gets_no_request_for_another_model_during_a_call(fleet)
     wait_for_bug(lambda: "mock" in models)
     with check_promise():
         assert set(models) == {"second"}
+
+
+@mark_open_bug("a call's 16th error is final, even if all other calls fail too")
+def test_calls_survive_ten_minutes_of_errors_that_spare_the_canary(harness):
+    program_ids = [f"p{index}" for index in range(OUTAGE_CALL_COUNT)]
+    for harness.program_id in program_ids:
+        harness.submit("c0")
+    run_with_errors(harness, 700, lambda _, elapsed_s: elapsed_s < 600)
+    statuses = {harness.get_call("c0").status for harness.program_id in program_ids}
+    with check_promise():
+        assert statuses == {"completed"}

@@ -88,3 +88,14 @@ def test_one_slow_server_with_a_short_context_keeps_the_bound_below_a_day(harnes
     harness.advance(2, *harness.hosts.values())
     with check_promise():
         assert harness.get_stats().worst_case_bound_s < 86_400
+
+
+@mark_open_bug("a stream keeps its slot, and one of up to 1,024 tokens can take the reserve")
+def test_other_tenant_gets_a_slot_beside_the_streams_of_a_tenant_that_was_alone():
+    harness = Harness(max_num_seqs=SLOT_COUNT)
+    for attempt_id in range(SLOT_COUNT):
+        harness.dispatch_call(attempt_id, sampling=Sampling(1000))
+        harness.generate_tokens(attempt_id, 1)
+    harness.dispatch_call(100, sampling=Sampling(5), tenant="other")
+    with check_promise():
+        assert 100 in harness.open_requests

@@ -6,6 +6,7 @@ from contextlib import closing
 import pytest
 
 from plas.protocol.engines import Dispatch
+from plas.protocol.statistics import GetStats
 from plas.protocol.usage import GetUsage
 from plas.scheduler.core import submission
 from plas.scheduler.server.inbox import MAX_REQUESTS_PER_COMMIT
@@ -19,6 +20,7 @@ from tests.known_issues.helpers import fetch_response
 from tests.known_issues.marks import check_promise, mark_open_bug, parametrize_trigger
 from tests.scheduler.shard_harness import build_finished
 from tests.scheduler.test_deleted_calls import complete_chain, delete_call
+from tests.scheduler.test_rankings import QUERY
 from tests.scheduler.test_server import (
     InterruptedStore,
     RecordingConnection,
@@ -190,3 +192,21 @@ def test_conversation_ends_at_its_size_limit(start_fleet, monkeypatch, tools):
         body["previous_response_id"] = response.body["id"]
     with check_promise():
         assert response.error_code == "context_length_exceeded"
+
+
+@mark_open_bug("each query of the dashboard visits all live programs")
+def test_dashboard_polls_that_arrive_together_share_one_scan(store, monkeypatch):
+    scans = []
+
+    async def send_polls():
+        server, connection, _ = start_server(store)
+        server.receive_messages(connection, [GetStats(i, 0, program_query=QUERY) for i in range(8)])
+        await wait_until(lambda: len(connection.error_codes) == 8)
+
+    store.is_available = True
+    monkeypatch.setattr(
+        "plas.scheduler.server.stats_reply.rank_programs", lambda *_: scans.append(1)
+    )
+    asyncio.run(send_polls())
+    with check_promise():
+        assert len(scans) == 1
