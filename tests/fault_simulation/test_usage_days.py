@@ -74,3 +74,12 @@ def test_days_are_exact_across_takeovers_resizes_and_a_restore(start_fleet, monk
 def test_a_range_that_cannot_be_exact_gets_400(start_fleet, query, message):
     reply = fetch_usage(start_fleet(), query)
     assert reply.status == 400 and message in reply.body["error"]["message"]
+
+
+def test_calls_count_on_the_day_of_a_corrected_clock(start_fleet, monkeypatch):
+    fleet = start_fleet()
+    fleet.run_calls("c0", PROGRAM_IDS[:2])
+    monkeypatch.setattr(environment, "UNIX_ORIGIN_S", environment.UNIX_ORIGIN_S + 3 * DAY_S)
+    fleet.simulation.run_for(1)
+    fleet.run_calls("c1", PROGRAM_IDS[:3])
+    assert get_call_counts(fleet) == {"2027-01-15": 2, "2027-01-18": 3}

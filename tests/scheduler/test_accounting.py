@@ -106,3 +106,11 @@ def test_siblings_learn_of_the_growing_total(harness):
     first, second = start_call(harness, "a"), start_call(harness, "b")
     harness.host.report(build_finished(first, service_us=5000))
     assert harness.host.take_commands(SetService) == [SetService(0, second.attempt_id, 5000)]
+
+
+def test_returned_call_resumes_after_the_text_that_a_former_owner_has_streamed(harness):
+    dispatch = start_call(harness)
+    harness.fail_over()
+    harness.host.attach(build_finished(dispatch, "aborted", text="abcdefgh"))
+    [retry] = harness.host.take_commands(Dispatch)
+    assert (retry.resumed_text, retry.resumed_tokens) == ("abcdefgh", 2)

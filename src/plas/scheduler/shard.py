@@ -402,11 +402,14 @@ class Shard:
         self.hosts.handle_disconnect(peer)
         self._loader.handle_disconnect(peer, self._ticked_at, is_silent)
 
-    def tick(self, now: float, is_reachable: bool = True) -> None:
-        """`is_reachable` is whether the scheduler has both a store and a gateway."""
+    def tick(self, now: float, is_reachable: bool = True, unix_time_s: float | None = None) -> None:
+        """`is_reachable` is whether the scheduler has both a store and a gateway.
+
+        `unix_time_s` dates usage. Unlike `now`, it follows a correction of the system clock.
+        """
         elapsed_wall_s = (now - self._ticked_at) / self._time_scale
         self._ticked_at = now
-        self._usage.set_time(now / self._time_scale)
+        self._usage.set_time(unix_time_s or now / self._time_scale)
         self._retention.advance_clock(elapsed_wall_s, is_reachable)
         self.sharing.update_claims(now)
         self._reports.handle_lost_hosts(self.hosts.tick(elapsed_wall_s), now)

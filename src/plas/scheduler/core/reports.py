@@ -33,7 +33,7 @@ from plas.scheduler.core.waiters import Waiters
 from plas.scheduler.pools.pool import ModelPool
 from plas.scheduler.pools.registry import ModelPools
 from plas.scheduler.pools.sharing import EngineSharing
-from plas.scheduler.state.entities import Attempt, EngineHandle
+from plas.scheduler.state.entities import Attempt, EngineHandle, OpenCall
 from plas.scheduler.state.hosts import HostLink, HostLinks, awaits_host
 from plas.scheduler.state.retries import LOSS_OUTCOMES
 from plas.scheduler.state.streams import list_started_streams
@@ -151,22 +151,23 @@ class ReportHandler:
         call = attempt.call
         if call is None:
             return
-        record, call.cached_tokens = call.record, progress.cached_tokens
+        call.cached_tokens = progress.cached_tokens
         call.server_prompt_tokens = progress.prompt_tokens or call.server_prompt_tokens
-        offset = len(record.text)
-        new_text = progress.text[offset - progress.text_offset :]
+        new_text = progress.text[len(call.record.text) - progress.text_offset :]
         if new_text or progress.output_tokens is not None:
-            record.output_tokens = _count_output_tokens(attempt, progress)
-        if new_text:
-            record.text += new_text
-            if call.streams:
-                delta = OutputDelta(TEXT_CHANNEL, offset, new_text)
-                self._waiters.send_preview(call, progress.attempt_id, delta)
+            call.record.output_tokens = _count_output_tokens(attempt, progress)
+        self._extend_checkpoint(call, progress.attempt_id, new_text)
         self._waiters.send_server_previews(call, progress)
         if new_text or has_new_tokens:
             call.wait_started_at = now - progress.waited_s
         if progress.needs_grant:
             pool.attempts.renew_grant(attempt, progress)
+
+    def _extend_checkpoint(self, call: OpenCall, attempt_id: int, new_text: str) -> None:
+        delta = OutputDelta(TEXT_CHANNEL, len(call.record.text), new_text)
+        call.record.text += new_text
+        if new_text and call.streams:
+            self._waiters.send_preview(call, attempt_id, delta)
 
     def _handle_finished(self, link: HostLink, report: Finished, now: float) -> None:
         self._hosts.add_command(link, Acknowledge(report.engine, report.attempt_id))
@@ -184,6 +185,11 @@ class ReportHandler:
             call.engine_name = engine.spec.name if engine is not None else link.host
         elif call is not None and report.finish_reason == PREEMPTED_CAUSE:
             call.wait_started_at = now
+        is_resumable = report.outcome == "aborted" and engine and not engine.spec.is_server
+        # A former owner can have streamed this text without logging it.
+        if call and is_resumable and (new_text := report.text[len(call.record.text) :]):
+            call.record.output_tokens = _count_output_tokens(attempt, report)
+            self._extend_checkpoint(call, report.attempt_id, new_text)
         charge_us = compute_charge_us(report, attempt.record.ceiling_us)
         if report.outcome != "completed":
             pool.counters.attempts_lost += report.outcome == "lost"

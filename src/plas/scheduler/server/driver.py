@@ -449,7 +449,7 @@ class SchedulerServer:
             shard.hosts.hears_store = time.monotonic() - self.store_heartbeat_at < STORE_SILENCE_S
             shard.hosts.confirm_exits(self._peers.closed_hosts)
             shard.hosts.mark_slow_links(self._peers.slow_peers)
-            shard.tick(now, is_reachable)
+            shard.tick(now, is_reachable, time.time())
             if self.recovery_version:
                 shard.purge_stale_programs()
             self._send_output(shard)
