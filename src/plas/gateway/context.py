@@ -51,6 +51,8 @@ class Gateway:
         self.tls_context: ssl.SSLContext | None = None
         self.monitors: list[Callable[[], Coroutine[Any, Any, None]]] = []
         """Loops that poll the shards, which the gateway's process runs while it serves."""
+        self.first_canonical_call_at: float | None = None
+        """The monotonic time of its first call without an ID that had a former root."""
         self.owners.on_slot_map_change = self._apply_slot_map
         self.apply_config(config)
 

@@ -63,14 +63,15 @@ def derive_fallback_roots(
 
 def list_locations(owners: Owners, tenant: str, root: str) -> list[Location]:
     """Return the location of `root`, and then those of the fallback roots that can be in use."""
-    slot_map, locations = owners.slot_map, []
+    slot_map = owners.slot_map
     count = FALLBACK_ROOT_COUNT if slot_map.resize or slot_map.resized_slot_count else 1
-    for item in (root, *derive_fallback_roots(slot_map, tenant, root, count)):
-        cell, shard = slot_map.locate_program(tenant, item)
-        locations.append(
-            Location(item, cell, owners.cells.use_link(cell).directory.get_owner(shard))
-        )
-    return locations
+    roots = (root, *derive_fallback_roots(slot_map, tenant, root, count))
+    return [locate_root(owners, tenant, item) for item in roots]
+
+
+def locate_root(owners: Owners, tenant: str, root: str) -> Location:
+    cell, shard = owners.slot_map.locate_program(tenant, root)
+    return Location(root, cell, owners.cells.use_link(cell).directory.get_owner(shard))
 
 
 async def wait_while(condition: Callable[[], bool]) -> None:

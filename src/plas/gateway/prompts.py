@@ -112,6 +112,8 @@ class CallInput(msgspec.Struct, gc=False):
     """A message can define a tool that `tools_message` lacks."""
     last_output: ChatMessage | None = None
     """`build_submit` sets this to the last assistant message."""
+    hashed_keys: PromptKeys | None = None
+    """`build_submit` sets this to the keys that the hashes cover."""
     has_unrestored_id: bool = False
     """`build_submit` sets this if only an earlier message can name the tool of a tool result."""
     compressed_span: tuple[bytes, bytes] | None = None
@@ -181,6 +183,12 @@ class PromptEncoder:
         messages = _decode_new_messages(call, is_incremental)
         return self._encode_call(tenant, "", "", call, messages, is_incremental)
 
+    def compute_former_mac(self, call: CallInput) -> bytes:
+        """After `build_submit`, return the `body_mac` that also covers the ignored fields."""
+        assert call.hashed_keys is not None
+        former_call = msgspec.structs.replace(call, hashes_ignored_fields=True)
+        return self._build_request("", "", "", former_call, call.hashed_keys).body_mac
+
     def _encode_call(
         self,
         tenant: str,
@@ -191,6 +199,7 @@ class PromptEncoder:
         is_incremental: bool,
     ) -> Submit:
         keys = call.keys or self._compute_keys(call, len(call.messages) - len(messages))
+        call.hashed_keys = keys
         submit = self._build_request(tenant, program_id, call_id, call, keys)
         if call.parent is None:  # Otherwise the key covers only a part of the prompt.
             submit.prompt_key = keys.prompt_key

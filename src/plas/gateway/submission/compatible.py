@@ -22,6 +22,7 @@ from plas.gateway.compatible.requests import Api, CompletionRequest, Parent
 from plas.gateway.compatible.sender import CompletionSender
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
+from plas.gateway.fallback_roots import locate_root, wait_while
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import (
     PROXY_REQUEST_ID_HEADER,
@@ -45,6 +46,8 @@ from plas.protocol.calls import Error, Submit
 from plas.protocol.chat import ChatMessage
 
 FULL_PROGRAM_RETRY_AFTER_S = 1.0
+FORMER_ROOT_WINDOW_S = 3600.0
+"""For this long, an unmarked request can repeat a call from before the finalization."""
 
 _SUCCESSOR_CAUSES = ("program_finished", "program_too_large", "too_many_pending_calls")
 _PROMPT_FIELDS = (
@@ -92,6 +95,8 @@ class Submission(CompletionSender):
             yield from deliver_if_admitted(self, self._list_joined_roots(submit.program_id))
             if request.parent is None:
                 yield from self._look_up_other_roots(request, submit)
+        elif self.has_generated_id and (submit.root_version or submit.requires_program):
+            yield from self._probe_former_root(request, submit)
         if self._can_be_diverted(request, submit):
             has_history, probe = request.call.last_output is not None, partial(self._probe, request)
             submit = yield from Diversion(self, submit, has_history, probe).select_submit()
@@ -114,6 +119,30 @@ class Submission(CompletionSender):
         submit.requires_program = True
         misses = ("program_not_found", "base_unknown") if requires_base else ("program_not_found",)
         return (yield from self._submit(request, submit, misses))
+
+    def _probe_former_root(self, request: CompletionRequest, submit: Submit) -> Steps[None]:
+        """Deliver the call that `request` retries, if that precedes the finalization."""
+        if not self._has_former_keys():
+            return
+        gateway, now = self.gateway, time.monotonic()
+        if gateway.first_canonical_call_at is None:
+            gateway.first_canonical_call_at = now
+        if not submit.is_retry and now > gateway.first_canonical_call_at + FORMER_ROOT_WINDOW_S:
+            return
+        program_id = self._derive_program(CANONICAL_KEY_VERSION - 1)
+        if program_id == submit.program_id:
+            return
+        location = locate_root(gateway.owners, self.tenant, get_root(program_id))
+        if location.is_failing_over():
+            yield partial(self.start_task, partial(wait_while, location.is_failing_over))
+        if location.is_available():  # A cell that is out stalls no call without an ID elsewhere.
+            probe = replace(submit, program_id=program_id, alias=b"", root_version=0)
+            yield from self._probe(request, probe, requires_base=False)
+
+    def _has_former_keys(self) -> bool:
+        """Return whether the fleet can have calls with other keys than those of this request."""
+        initial_version = self.gateway.owners.slot_map.initial_fleet_version
+        return initial_version < CANONICAL_KEY_VERSION <= self.root_version
 
     def _list_program_ids(self) -> list[str]:
         """Return the programs whose roots can have the call, without a translation."""
@@ -161,7 +190,11 @@ class Submission(CompletionSender):
             for version in self._list_root_versions():
                 if submit.root_version != version <= self.root_version:
                     program_ids.append(self._derive_program(version))
-            yield from deliver_if_admitted(self, list(dict.fromkeys(program_ids))[1:])
+            own_id, *other_ids = dict.fromkeys(program_ids)
+            locate = partial(locate_root, self.gateway.owners, self.tenant)
+            if not all(locate(get_root(other_id)).is_available() for other_id in other_ids):
+                other_ids.insert(0, own_id)  # A repeat then needs no other shard than its call's.
+            yield from deliver_if_admitted(self, other_ids)
         yield from deliver_legacy_call(self, known_roots=program_ids)
 
     def _translate_new_messages(self) -> Steps[tuple[CompletionRequest, Submit]]:
@@ -195,7 +228,10 @@ class Submission(CompletionSender):
         submit.response_id = self.identity.renderer.encode_stored_id()
         if self.has_generated_id:
             scope = f"{self.tenant}\n{program_id or (self.session and self.session.root)}".encode()
-            submit.retry_key = prompts.hash.compute_digest(data, submit.body_mac + scope)
+            body_mac = submit.body_mac
+            if self._has_former_keys() and request.call.has_ignored_fields():
+                body_mac = prompts.compute_former_mac(request.call)  # No finalization changes it.
+            submit.retry_key = prompts.hash.compute_digest(data, body_mac + scope)
             submit.is_retry = is_sdk_retry(self.headers)
             submit.is_first_send = not self.headers.get(PROXY_REQUEST_ID_HEADER)
         if parent is not None:
