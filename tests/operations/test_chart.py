@@ -242,6 +242,15 @@ def test_empty_tenant_revokes_a_key(tmp_path):
         ("tenants.a.weight=half", "weight"),
         ("tenants.a.tokens_per_minute=1e6", "tokens_per_minute"),
         ("tenants.a.service_class=flex", "service_class"),
+        ("shardsPerCell=null", "shardsPerCell"),
+        ("clusterDomain=null", "clusterDomain"),
+        ("settings=null", "settings"),
+        ("servers.port=null", "port"),
+        ("gateway.replicas=null", "replicas"),
+        ("scheduler.replicas=null", "replicas"),
+        ("engine.replicas=null", "replicas"),
+        ("engine.drainTimeoutSeconds=null", "drainTimeoutSeconds"),
+        ("store.size=null", "size"),
     ],
 )
 def test_value_that_cannot_be_rendered_exactly_is_rejected_by_name(option, name):
@@ -263,18 +272,54 @@ def test_numeric_text_and_fractional_weights_are_kept(tmp_path):
     assert get_container(gateway)["image"] == "plas:20270110"
 
 
+def run_upgrade_hook(running_values, values, directory):
+    """Run the hook's command on its mounted Secrets, of which one is the running release's."""
+    objects = render_objects(values, "--is-upgrade")
+    secrets = select_objects(render_objects(running_values), "Secret")
+    secrets |= select_objects(objects, "Secret", hook="pre-upgrade")
+    [job] = select_objects(objects, "Job", hook="pre-upgrade").values()
+    validate(job, KUBERNETES_VERSION, strict=True)
+    volumes = {item["name"]: item for item in job["spec"]["template"]["spec"]["volumes"]}
+    for mount in get_container(job)["volumeMounts"]:
+        if source := volumes[mount["name"]].get("secret"):
+            (path := directory / mount["mountPath"].lstrip("/")).mkdir(parents=True)
+            data = secrets[source["secretName"]]["data"]["fleet.toml"]
+            (path / "fleet.toml").write_bytes(base64.b64decode(data))
+    script, *paths = get_container(job)["args"]
+    command = [sys.executable, "-c", script, *(f"{directory}{path}" for path in paths)]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
 @pytest.mark.parametrize(
     ("settings", "message"),
     [("retention_s = 60", ""), ("retention = 60", "retention"), ("retention_s =", "line")],
 )
 def test_upgrade_fails_if_its_configuration_does_not_load(settings, message, tmp_path):
-    objects = render_objects({"settings": settings}, "--is-upgrade")
-    [secret] = select_objects(objects, "Secret", hook="pre-upgrade").values()
-    [job] = select_objects(objects, "Job", hook="pre-upgrade").values()
-    validate(job, KUBERNETES_VERSION, strict=True)
-    volume = job["spec"]["template"]["spec"]["volumes"][0]
-    assert volume["secret"]["secretName"] == secret["metadata"]["name"]
-    (path := tmp_path / "fleet.toml").write_bytes(base64.b64decode(secret["data"]["fleet.toml"]))
-    command = [sys.executable, "-c", get_container(job)["args"][0], path]
-    result = subprocess.run(command, capture_output=True, text=True)
+    result = run_upgrade_hook({}, {"settings": settings}, tmp_path)
     assert (result.returncode, message in result.stderr) == (int(bool(message)), True)
+
+
+@pytest.mark.parametrize(
+    ("running_values", "api_keys", "is_rejected"),
+    [
+        ({}, {"key": "other"}, True),
+        ({}, {"key": "evaluation"}, False),
+        ({"tenants": {"evaluation": {"weight": 3}}}, {"old": "", "key": "other"}, False),
+        ({"settings": "retention_s ="}, {"key": "evaluation"}, False),
+    ],
+)
+def test_upgrade_fails_if_pods_would_reject_a_tenant_without_a_key(
+    running_values, api_keys, is_rejected, tmp_path
+):
+    values = {"auth": {"apiKeys": api_keys}, "tenants": {"evaluation": {"weight": 2}}}
+    result = run_upgrade_hook(running_values, values, tmp_path)
+    assert (result.returncode, "['evaluation']" in result.stderr) == (is_rejected, is_rejected)
+
+
+def test_key_that_ends_in_an_equals_sign_is_revoked_only_with_an_escape(tmp_path):
+    values = {"auth": {"apiKeys": {"b2xkLWtleQ=": "tenant", "new": "tenant"}}}
+    result = run_helm(values, "--set", "auth.apiKeys.b2xkLWtleQ==")
+    assert result.returncode == 1 and "auth.apiKeys" in result.stderr
+    assert "b2xk" not in result.stderr
+    objects = render_objects(values, "--set", r"auth.apiKeys.b2xkLWtleQ\==")
+    assert load_node_config(write_config(objects, tmp_path), 0).auth.api_keys == {"new": "tenant"}

@@ -19,7 +19,7 @@ plas-cell: {{ .cell | quote }}
 {{- end }}
 
 {{/* A pod's spec, up to the keys that all containers share. `hasData` mounts /data, and
-`configName` selects another Secret for the configuration. */}}
+`configName` selects another Secret for the configuration, and moves the release's to /etc/plas-running. */}}
 {{- define "plas.podSpec" -}}
 {{- $values := .root.Values -}}
 automountServiceAccountToken: {{ and (eq .role "engine") (ne $values.servers.selector "") }}
@@ -42,6 +42,9 @@ topologySpreadConstraints:
   {{- end }}
 volumes:
   - {name: config, secret: {secretName: {{ .configName | default (printf "%s-config" .root.Release.Name) }}}}
+  {{- if .configName }}
+  - {name: running-config, secret: {secretName: {{ .root.Release.Name }}-config, optional: true}}
+  {{- end }}
   - {name: temporary, emptyDir: {}}
   {{- with $values.tls.secretName }}
   - {name: tls, secret: {secretName: {{ quote . }}, defaultMode: 288}}
@@ -59,6 +62,9 @@ containers:
       capabilities: {drop: [ALL]}
     volumeMounts:
       - {name: config, mountPath: /etc/plas, readOnly: true}
+      {{- if .configName }}
+      - {name: running-config, mountPath: /etc/plas-running, readOnly: true}
+      {{- end }}
       - {name: temporary, mountPath: /tmp}
       {{- if $values.tls.secretName }}
       - {name: tls, mountPath: /etc/plas-tls, readOnly: true}

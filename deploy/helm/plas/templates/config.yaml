@@ -19,6 +19,11 @@
 {{- if and .Values.auth.apiKeys (not (values .Values.auth.apiKeys | compact)) }}
 {{- fail "auth.apiKeys must give at least one key a tenant, or else authentication would be off" }}
 {{- end }}
+{{- range .Values.auth.apiKeys }}
+{{- if hasPrefix "=" (default "" .) }}
+{{- fail `a tenant in auth.apiKeys starts with "="; in --set, escape each "=" of a key as "\="` }}
+{{- end }}
+{{- end }}
 apiVersion: v1
 kind: Secret
 metadata:

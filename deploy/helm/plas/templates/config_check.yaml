@@ -1,5 +1,6 @@
-{{- /* Running pods ignore a configuration that does not load, and with it every later revocation.
-This hook fails the upgrade before that configuration replaces the current one. */}}
+{{- /* Running pods ignore a configuration that does not load or that adds a tenant without a key,
+and with it every later revocation. This hook fails the upgrade before that configuration replaces
+the current one. */}}
 {{- $name := printf "%s-config-check" .Release.Name }}
 {{- $context := dict "root" . "role" "config-check" "configName" $name }}
 {{- $credentials := dict "secret" "unused" "api-key" (randAlphaNum 48) "operator-key" (randAlphaNum 48) }}
@@ -35,8 +36,14 @@ spec:
           command: [python, -c]
           args:
             - |
-              import pathlib, sys
+              import contextlib, pathlib, sys, tomllib
               from plas.cli.node_config import load_node_config
-              load_node_config(pathlib.Path(sys.argv[1]), 0)
+              from plas.runtime.reload import check_added_tenants
+              path, running_path = map(pathlib.Path, sys.argv[1:])
+              running_tenants = {}
+              with contextlib.suppress(OSError, ValueError):  # The upgrade can be its repair.
+                  running_tenants = tomllib.loads(running_path.read_text()).get("tenants", {})
+              check_added_tenants(running_tenants.keys(), load_node_config(path, 0))
             - /etc/plas/fleet.toml
+            - /etc/plas-running/fleet.toml
 {{- end }}
