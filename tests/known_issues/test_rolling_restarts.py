@@ -9,6 +9,7 @@ import pytest
 
 from plas.store.interface import SCHEMA_VERSION, StorePermanentError
 from tests.engine.helpers import TIMEOUT_S, wait_until
+from tests.fault_simulation.test_cell_outage import Conversation, start_request
 from tests.known_issues.marks import check_promise, mark_open_bug, parametrize_trigger
 from tests.operations.conftest import allocate_port, start_process
 from tests.operations.helpers import signal_process, suspend_restarts
@@ -102,3 +103,21 @@ def test_commands_refuse_a_store_that_a_later_release_has_finalized(tmp_path):
         state = asyncio.run(read_later_state())
     with check_promise():
         assert state is None
+
+
+@parametrize_trigger(
+    "has_takeover", "the new owner takes the paused gateway for one that has exited"
+)
+def test_call_without_an_id_survives_a_pause_of_its_gateway(start_fleet, has_takeover):
+    fleet = start_fleet()
+    ports = fleet.list_gateway_ports()
+    fleet.list_gateway_ports = lambda: ports[:1]
+    task = start_request(fleet, Conversation("reply", "a").build_request(tokens=12_000))
+    fleet.simulation.run_for(2)
+    fleet.list_processes("gateway")[0].pause(75)
+    if has_takeover:
+        fleet.stop(0, ["scheduler"])
+        fleet.start()
+    fleet.simulation.run_until(task.done, 300, "no reply")
+    with check_promise():
+        assert task.result().status == 200, task.result().body
