@@ -8,7 +8,8 @@ the program. A gateway's caches kept translated tools until later lists replaced
 **Cause.** Every undeleted call kept its ancestors' text, whether or not any later call could continue it. The caches had only a size limit.
 
 **Fix.** Only an open call, or a completed one that retains its prompt, keeps its ancestors. A deletion erases the prompts of all others in
-its program, which can be copies, and keeps their results. The last call that was open at the deletion repeats that scan. A deletion reaches
+its program, which can be copies, and keeps their results. The last call that was open at the deletion repeats that scan. A further one
+follows only while open calls keep deleted text; a first version scanned for as long as any calls overlapped. A deletion reaches
 only one gateway, so the caches are emptied every 30 s.
 
 **Cost.** One translation per list of tools, gateway and 30 s. After a deletion, a chat call of the same program sends its whole prompt once.

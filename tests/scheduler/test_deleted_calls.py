@@ -200,3 +200,36 @@ def test_follow_up_that_no_call_can_continue_keeps_no_deleted_text(
     harness.restart()
     assert harness.get_call("c1") == result
     assert harness.submit("c2", parent="c1")[0].code == "unknown_dependency"
+
+
+def run_overlapping_calls(harness, call_ids, dispatch):
+    """Admit each call before the previous one completes, and return the last `Dispatch`."""
+    for call_id in call_ids:
+        harness.submit(call_id, retains_prompt=False)
+        previous, [dispatch] = dispatch, harness.host.take_commands(Dispatch)
+        harness.host.report(build_finished(previous))
+    return dispatch
+
+
+@pytest.mark.parametrize("has_stored_follow_up", [False, True])
+def test_overlapping_calls_do_not_repeat_an_erasure_for_ever(harness, has_stored_follow_up):
+    complete_chain(harness, 1 + has_stored_follow_up)
+    harness.submit("open")
+    [dispatch] = harness.host.take_commands(Dispatch)
+    delete_call(harness, "c0")
+    run_overlapping_calls(harness, ["a", "b", "c", "d"], dispatch)
+    for call_id in "abc":
+        [reply] = harness.send(calls.GetPrompt, call_id)
+        assert isinstance(reply, calls.Prompt)
+
+
+def test_deleted_text_is_erased_after_a_chain_of_open_follow_ups_has_failed(build_harness):
+    harness = build_harness(log_limits=LogLimits(retained_s=30))
+    harness.submit("c0", content=b"private input")
+    harness.complete_all()
+    harness.submit("c1", parent="c0")
+    delete_call(harness, "c0")
+    harness.submit("c2", parent="c1")
+    harness.complete_all(outcome="failed")
+    harness.advance(PURGE_DURATION_S, harness.host)
+    assert not harness.is_stored(b"private input")

@@ -345,7 +345,8 @@ class Lifecycle:
             self._abandoned.record_result(call, summary)
         self._waiters.send_result(call, result)
         if needs_erasure(program, record.index):
-            self._programs.erase_deleted_calls(program)
+            is_deleted = record.index in program.record.deleted_indexes
+            self._programs.erase_deleted_calls(program, is_deleted)
         unblocked = []
         for dependent in call.dependents or ():
             _inherit_failure(dependent, record.call_id, status)

@@ -278,10 +278,10 @@ class Programs:
             self.call_index.add_calls(program, list_idle_digests(program))
         self.unload(program, now)
 
-    def erase_deleted_calls(self, program: Program) -> None:
+    def erase_deleted_calls(self, program: Program, is_deletion: bool = True) -> None:
         """The caller marks `program` as changed."""
         previous_bytes = program.history_bytes
-        if erased := erase_summaries(program):
+        if erased := erase_summaries(program, is_deletion):
             self._commits.transaction.erased_calls.setdefault(program.key, []).extend(erased)
             self.idle_bytes += (program.history_bytes - previous_bytes) * (program.key in self.idle)
             self._host_prompts.discard_program(program)

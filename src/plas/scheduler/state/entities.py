@@ -142,7 +142,7 @@ class Program(msgspec.Struct, gc=False, eq=False):
     tombstone: tuple[ProgramStatus, bytes] | None = None
     """If `is_deleted`, the status and the state of its row."""
     erased_call_count: int | None = None
-    """Its `call_count` at its last erasure, or None if that can precede its load."""
+    """An erasure follows the calls up to this index. None if the last one can precede its load."""
 
     def get_member(self, model: str = "") -> PoolMember:
         """Return the member for a record's `model`. If that is empty, return the first one."""

@@ -11,24 +11,30 @@ from plas.scheduler.state.lost_data import LOST_RESULT_ID
 from plas.scheduler.state.records import NO_LOCATION, PACKED_LOCATION, CallSummary
 
 
-def erase_summaries(program: Program) -> list[CallSummary]:
+def erase_summaries(program: Program, is_deletion: bool) -> list[CallSummary]:
     """Drop the result of each deleted call, and each prompt that no later call can continue.
 
     A call keeps both while an open call or a continuable one has it in its prompt. Return the
-    former summaries, whose prompts and results the next commit must drop.
+    former summaries, whose prompts and results the next commit must drop. Without `is_deletion`,
+    this repeats an erasure for the calls that were open at it.
     """
     erased, needed_ids = [], {call.record.parent for call in program.open_calls.values()}
-    program.erased_call_count = program.record.call_count
+    stored_ids: set[str | None] = set()  # Those that a continuable call needs.
+    awaits_open_calls = is_deletion
     for summary in list(iterate_newest_first(program)):  # A call is final after its parent.
         is_deleted = summary.index in program.record.deleted_indexes
-        if summary.call_id in needed_ids or (_is_continuable(summary) and not is_deleted):
+        if summary.call_id in stored_ids or (_is_continuable(summary) and not is_deleted):
+            stored_ids.add(summary.parent)
+        elif summary.call_id in needed_ids:
             needed_ids.add(summary.parent)
+            awaits_open_calls |= is_deleted
         elif is_deleted and (remainder := _remove_result(_remove_prompt(summary))) != summary:
             erased.append(summary)
             _replace_summary(program, remainder)
         elif not summary.is_volatile:  # Its prompt can have a copy of a deleted call's text.
             erased.append(_remove_result(summary))
             _replace_summary(program, _remove_prompt(summary))
+    program.erased_call_count = program.record.call_count if awaits_open_calls else 0
     return erased
 
 
