@@ -10,4 +10,7 @@ Found by a model, reading 0.5.0.
 because it cannot tell a new fleet from an emptied member of an old one, whose credentials cannot change. So a file that names
 only loopback addresses, with a node that is told to listen elsewhere, gets only the warning.
 
+A model that tested this fix found that it omitted the host of a SQLite store, and that it refused a loopback fleet without a
+secret whose `gateways` named a proxy. Both are corrected.
+
 **Tests.** tests/admin/test_guessable_secret.py.

@@ -14,11 +14,12 @@ from plas.store.sqlite.server import serve_sqlite
 GUESSABLE_SECRETS = ["x", "64 random hexadecimal digits"]
 
 
-def initialize_with_hosts(directory, secret, *hosts):
+def initialize_with_hosts(directory, secret, *hosts, store_host="127.0.0.1", gateways=()):
     """Run `plas init` on one store once for each host of its scheduler, which is not contacted."""
 
     async def initialize(address):
-        cells = [CellSettings(f"sqlite://{address}", [f"{host}:7100"]) for host in hosts]
+        url = f"sqlite://{address.replace('127.0.0.1', store_host)}"
+        cells = [CellSettings(url, [f"{host}:7100"], list(gateways)) for host in hosts]
         configs = [ClusterConfig([cell], secret=secret) for cell in cells]
         credentials = build_credentials(configs[0], 0)
         async with serve_sqlite(directory, address, credentials, Layout(0, 1, 1)):
@@ -32,6 +33,19 @@ def initialize_with_hosts(directory, secret, *hosts):
 def test_new_fleet_beyond_loopback_is_refused(tmp_path, secret):
     with pytest.RaisesGroup(pytest.RaisesExc(ConfigError, match="`secret` is guessable")):
         initialize_with_hosts(tmp_path, secret, "scheduler.invalid")
+
+
+@pytest.mark.parametrize(
+    "options", [{"store_host": "0.0.0.0"}, {"gateways": ["https://gateway.invalid"]}]
+)
+def test_store_or_gateway_beyond_loopback_is_refused(tmp_path, options):
+    with pytest.RaisesGroup(pytest.RaisesExc(ConfigError, match="`secret` is guessable")):
+        initialize_with_hosts(tmp_path, "x", "127.0.0.1", **options)
+
+
+def test_loopback_fleet_behind_a_proxy_needs_no_secret(tmp_path):
+    gateways = ["https://proxy.invalid"]
+    assert initialize_with_hosts(tmp_path, "", "127.0.0.1", gateways=gateways) == [[0]]
 
 
 def test_random_secret_is_accepted(tmp_path):

@@ -12,6 +12,7 @@ from plas.runtime.cluster_secret import GUESSABLE_SECRET_MESSAGE, is_guessable_s
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.probes import iterate_servers
 from plas.runtime.security import is_loopback
+from plas.store.connect import SQLITE_SCHEME
 from plas.store.interface import StoreState
 
 FIRST_MAP_VERSION = 1
@@ -59,7 +60,10 @@ def _check_secret(config: ClusterConfig, states: dict[int, StoreState]) -> None:
     addresses = [address for cell in config.cells for _, address in iterate_servers(cell)]
     addresses += [row.address for state in states.values() for row in state.membership.schedulers]
     hosts = [split_address(address)[0] for address in addresses]
-    hosts += [urlsplit(url).hostname or "" for cell in config.cells for url in cell.gateways]
+    urls = [cell.store for cell in config.cells if cell.store.startswith(SQLITE_SCHEME)]
+    if config.secret:  # Without one, no gateway listens beyond loopback, so its URL is a proxy's.
+        urls += [url for cell in config.cells for url in cell.gateways]
+    hosts += [urlsplit(url).hostname or "" for url in urls]
     if is_guessable_secret(config.secret) and not all(map(is_loopback, hosts)):
         raise ConfigError(
             f"a new fleet listens beyond loopback, but {GUESSABLE_SECRET_MESSAGE}; stop its nodes, "
