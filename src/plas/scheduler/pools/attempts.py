@@ -100,8 +100,7 @@ class Attempts:
             record.text, record.output_tokens = "", 0
         if engine.spec.is_server:
             ceiling_us = max(ceiling_us, self._estimate_max_service_us(call, engine.spec))
-            if self._engines.requires_exact_max_tokens(call, engine.spec):
-                sampling = msgspec.structs.replace(sampling, has_exact_max_tokens=True)
+            sampling = self._engines.build_server_sampling(call, engine.spec)
         elif call.prompt_tokens + sampling.max_tokens > limit_tokens:
             max_tokens = max(1, limit_tokens - call.prompt_tokens)
             sampling = msgspec.structs.replace(sampling, max_tokens=max_tokens)

@@ -4,9 +4,17 @@ from collections.abc import Iterable
 from operator import attrgetter
 from typing import Self
 
-from plas.policy.eligibility import get_context_length, is_offered, may_truncate_output
+from msgspec.structs import replace
+
+from plas.policy.eligibility import (
+    compute_needed_tokens,
+    get_context_length,
+    is_offered,
+    may_truncate_output,
+)
 from plas.protocol.balancing import ModelSummary
 from plas.protocol.engines import SIMULATED_MODEL, EngineSpec
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import find_context_overflow
 from plas.protocol.settings import Limits
 from plas.scheduler.pools.variants import RESTART_TIMEOUT_S, PoolVariants
@@ -73,6 +81,10 @@ class PoolEngines:
             for name, context in zip(record.variants, record.variant_contexts, strict=False)
         }
         """Like `context_tokens`, for the engines that list each name."""
+        self._insufficient_contexts: dict[str, int] = {}
+        """By variant or "", the longest usable server's context if a recent one has more."""
+        self.has_new_context_shortage = False
+        """Whether `needs_absent_context` can have become true for a queued call."""
         self._is_model_simulated = record.model in ("", SIMULATED_MODEL)
         self._borrowing_since = self._summarized_at = now
         self._time_scale = time_scale
@@ -138,6 +150,13 @@ class PoolEngines:
         other_tokens = self._get_recent_context_tokens(variant)
         return self.find_max_context_tokens(variant) <= min_context_tokens < other_tokens
 
+    def needs_absent_context(self, call: OpenCall) -> bool:
+        """Return whether only a recent server, or another shard's, has the context for `call`."""
+        if (usable_tokens := self._insufficient_contexts.get(call.record.variant)) is None:
+            return False
+        longest_tokens = self._get_recent_context_tokens(call.record.variant)
+        return compute_needed_tokens(call, longest_tokens) > usable_tokens
+
     def record_overflow(self, call: OpenCall, spec: EngineSpec) -> bool:
         """Require more context than the engine with `spec` has. Return whether one can have it."""
         if spec.is_server and spec.context_tokens is None:
@@ -153,15 +172,17 @@ class PoolEngines:
             for engine in self.usable
         )
 
-    def requires_exact_max_tokens(self, call: OpenCall, spec: EngineSpec) -> bool:
-        """Return whether the server must report an overflow, and not lower `max_tokens`.
+    def build_server_sampling(self, call: OpenCall, spec: EngineSpec) -> Sampling:
+        """Make a shorter server report an overflow, and neither cut the prompt nor `max_tokens`.
 
         The estimate of the prompt can be too low, and the call then moves to a longer context.
         """
         sampling = call.record.sampling
-        if sampling.has_default_max_tokens or sampling.truncates_prompt or call.overflowed_engines:
-            return False
-        return may_truncate_output(call, spec, self._get_recent_context_tokens(call.record.variant))
+        longest_tokens = self._get_recent_context_tokens(call.record.variant)
+        if call.overflowed_engines or get_context_length(spec) >= longest_tokens:
+            return sampling
+        is_exact = sampling.has_exact_max_tokens or may_truncate_output(call, spec, longest_tokens)
+        return replace(sampling, has_exact_max_tokens=is_exact, truncates_prompt=False)
 
     def find_certain_overflow(self, estimated_tokens: int) -> str | None:
         """Return an error message if no server can hold the prompt, however it counts tokens."""
@@ -179,17 +200,28 @@ class PoolEngines:
 
     def record_engines(self, now: float) -> None:
         """Remember the variants and the longest context of the current engines."""
-        names, lengths = set(), dict(self.fleet.variants)
+        own_lengths: dict[str, int] = {}
+        lengths = dict(self.fleet.variants)
         for spec in (engine.spec for engine in self.usable):
             for name in spec.variants:
-                names.add(name)
                 tokens = spec.context_tokens or self._limits.context_tokens
+                own_lengths[name] = max(own_lengths.get(name, 0), tokens)
                 lengths[name] = max(lengths.get(name, 0), tokens)
         self._record_variant_contexts(lengths, now)
-        self.variants.update_listing(names, self.fleet.variants, now)
+        self.variants.update_listing(set(own_lengths), self.fleet.variants, now)
         own_tokens = self.find_max_context_tokens() if self.usable else 0
         fleet_tokens = self.fleet.context_tokens if self.fleet.has_servers else 0
         self.context_tokens.record_value(max(own_tokens, fleet_tokens), now)
+        self._record_insufficient_contexts(own_lengths | {"": own_tokens})
+
+    def _record_insufficient_contexts(self, own_lengths: dict[str, int]) -> None:
+        contexts = {
+            name: tokens
+            for name, tokens in own_lengths.items()
+            if 0 < tokens < self._get_recent_context_tokens(name) and self.has_servers()
+        }
+        self.has_new_context_shortage |= not contexts.items() <= self._insufficient_contexts.items()
+        self._insufficient_contexts = contexts
 
     def _replace_summary(self, summary: ModelSummary, now: float) -> None:
         if summary.engine_count < self.fleet.engine_count:

@@ -98,11 +98,13 @@ class ModelPool:
         engine.is_enrolled = True
         self.engines.add_engine(engine, now)
         self.policy.add_engine(engine, now)
+        self.runnable_calls.suspend_oversized_calls(self.members, now)
 
     def remove_engine(self, engine: EngineHandle, now: float) -> None:
         self.engines.remove_engine(engine, now)
         self.attempts.transfers.remove_engine(engine)
         self.policy.remove_engine(engine, now)
+        self.runnable_calls.suspend_oversized_calls(self.members, now)
 
     def add_member(self, member: PoolMember, program: Program, now: float) -> None:
         self.members[member] = program
@@ -122,5 +124,6 @@ class ModelPool:
 
     def tick(self, now: float) -> None:
         self.engines.tick(now)
+        self.runnable_calls.suspend_oversized_calls(self.members, now)
         self.runnable_calls.tick(now)
         self.statistics.tick(now, sum_speeds(self.engines.usable))

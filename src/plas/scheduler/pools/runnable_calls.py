@@ -1,7 +1,7 @@
 """Passes a runnable call to its pool's policy, or keeps it until it may run."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import cache
 from operator import attrgetter
 
@@ -80,9 +80,8 @@ class RunnableCalls:
         member = call.member
         if call.record.model_name in self._engines.variants:
             call.record.variant = call.record.model_name
-        has_needs = call.record.variant or call.min_context_tokens
-        if self._is_suspended(call, now) or (
-            has_needs and self._is_awaiting_engine(call, self._engines.is_context_absent, now)
+        if self._is_suspended(call, now) or self._is_awaiting_engine(
+            call, self._engines.is_context_absent, now
         ):
             call.phase, call.prompt = CallPhase.SUSPENDED, b""
             self.isolated_calls.pop(call, None)
@@ -138,6 +137,26 @@ class RunnableCalls:
         elif call.phase is CallPhase.DEFERRED and member.deferred_calls:
             del member.deferred_calls[call]
 
+    def suspend_oversized_calls(self, members: Mapping[PoolMember, Program], now: float) -> None:
+        """Take those calls from the policy that it would now bind to too short a server."""
+        engines = self._engines
+        if not engines.has_new_context_shortage:
+            return
+        engines.has_new_context_shortage = False
+        calls = [
+            call
+            for member, program in members.items()
+            for call in program.open_calls.values()
+            if call.phase is CallPhase.QUEUED
+            and call.member is member
+            and engines.needs_absent_context(call)
+        ]
+        for call in calls:
+            self.withdraw_call(call, now)
+        for call in calls:
+            self.enqueue_call(call, now)
+            self.enqueue_deferred_calls(call.member, now)
+
     def release_held_calls(self, now: float) -> None:
         held_calls, self.held_calls = self.held_calls or {}, None
         for call in sorted(held_calls, key=lambda call: call.program.record.attained_service_us):
@@ -181,6 +200,8 @@ class RunnableCalls:
         self, call: OpenCall, is_context_absent: Callable[[int, str], bool], now: float
     ) -> bool:
         if (variant := call.record.variant) and self._engines.variants.is_absent(variant, now):
+            return True
+        if self._engines.needs_absent_context(call):
             return True
         return call.min_context_tokens > 0 and is_context_absent(call.min_context_tokens, variant)
 
