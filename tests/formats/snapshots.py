@@ -26,6 +26,7 @@ DROPPABLE_FIELDS = {
     "protocol.FailureSummary": "without it, the status omits contained failures",
     "protocol.AttachedEngine.08": "without it, the server counts as one with the longest context",
     "protocol.Dispatch.24": "a host that lacks it does not check the model",
+    "protocol.Dispatch.25": "without it, a short server can end the output at its context",
     "protocol.Progress.13": "without it, a cancelled stream's prompt is estimated",
     "protocol.Progress.14": "without it, a new stream can start at any report",
     "protocol._ProgressBase": "it is sent only as part of `Progress`",

@@ -97,6 +97,8 @@ class Dispatch(Command):
     """They are valid until the next `Stream` or the end of the generation."""
     model: str = ""
     """The `EngineSpec.model` that the call needs. Release 0.5.0 leaves it empty."""
+    longest_context_tokens: int = 0
+    """If not 0, the context of a longer server, to which an overflow moves the call."""
 
 
 class Grant(Command):
