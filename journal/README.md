@@ -85,6 +85,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [steady-size](steady-size.md): tombstones that expire; retention and backups during a resize.
 - [zeroed-data](zeroed-data.md): zeros that pass PostgreSQL's checks.
 - [explicit-recovery](explicit-recovery.md): `plas init` and `plas recover`.
+- [earlier-sources](earlier-sources.md): a slot that a restore leaves in more than two shards.
 - [store-migrations](store-migrations.md): schema migrations, rollbacks and backups.
 - [rolling-upgrades](rolling-upgrades.md): the fleet version, when the schema changes, and the snapshot of the formats.
 - [copies-and-upgrades](copies-and-upgrades.md): what a copy, a resize or an upgrade invalidates.

@@ -30,13 +30,3 @@ Only the last was built. The others were rejected on these arguments.
 
 The gateway's own lookups still transfer the ID. A call that follows one, such as a fork into another session, can start
 a new program during a resize. It runs once.
-
-## Still open: a slot in three shards
-
-A map has one source for each slot. A backup from one resize can have a slot in two shards, and the next resize can have
-moved a part of it to an intact third. The recovery names that loss. None of these was built:
-
-- Returning to the backup's move keeps its programs, but discards the results of the intact target.
-- Completing the first move while the target is held lets gateways reach outdated copies.
-- A second source in the map loses nothing. Claims, backups, the sweep and the guard would all have to know it. It would
-  also let a recovery keep what other cells have stored in the slots of a cell that an earlier recovery did not know.

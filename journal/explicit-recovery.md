@@ -50,7 +50,6 @@ The command reads only its file, the stores that this lists, and local position 
 
 - **A recovered source serves no outgoing program.** A shard whose store was recovered during the open resize unloads those programs when it
   is acquired. The target keeps its own copy, or else imports the source's. An import restarts if the source now has fewer calls than it has sent.
-  The price is that `--accept-loss` during a resize also reruns the open attempts of an intact source's outgoing programs.
 - **A recovery's map states its scope:** the cells that the command knew, and the latest map that it read. A later map with another cell proves that
   its file was stale. A scheduler that sees one stops, and gateways, hosts and other cells send theirs instead of taking the recovery's.
   The next resize clears the scope, because it can add that cell anew. Asking the running nodes from the command would miss stopped ones and remote position files.

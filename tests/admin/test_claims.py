@@ -27,16 +27,13 @@ def build_assignment(shards):
     return merge_ranges((slot, slot + 1, shard) for slot, shard in enumerate(shards))
 
 
-def get_owners(slot_map, slot):
-    return slot_map.get_source().get_shard(slot), slot_map.assignment.get_shard(slot)
-
-
 class Model:
-    def __init__(self, seed):
+    def __init__(self, seed, fleet_version):
         self.rng, self.numbers = random.Random(seed), itertools.count(1)
         assignment = build_assignment((0, self.rng.randrange(2)) for _ in range(SLOT_COUNT))
         cells = dict.fromkeys(range(CELL_COUNT), CellEntry(2))
         self.slot_map = SlotMap(next(self.numbers), 1, 1, cells, assignment)
+        self.slot_map.fleet_version = fleet_version
         self.stores = {cell: Store(self.slot_map) for cell in cells}
         self.backups = {cell: [deepcopy(store)] for cell, store in self.stores.items()}
 
@@ -45,10 +42,11 @@ class Model:
             self.stores[cell].slot_map = self.slot_map
 
     def move_program(self, key):
-        source, target = get_owners(self.slot_map, key[0])
-        self.spread_map([source[0], target[0]])
-        if source != target and (row := self.stores[source[0]].rows.pop((source[1], key), None)):
-            self.stores[target[0]].rows.setdefault((target[1], key), row)
+        target, *sources = holders = self.slot_map.list_holders(key[0])
+        self.spread_map(cell for cell, _ in holders)
+        for cell, shard in sources:
+            if row := self.stores[cell].rows.pop((shard, key), None):
+                self.stores[target[0]].rows.setdefault((target[1], key), row)
 
     def write_program(self):
         self.move_program(key := self.rng.choice(KEYS))
@@ -57,7 +55,7 @@ class Model:
 
     def read_program(self, key):
         """Return the cell that has the current row, and that row."""
-        for cell, shard in reversed(get_owners(self.slot_map, key[0])):
+        for cell, shard in self.slot_map.list_holders(key[0]):
             if row := self.stores[cell].rows.get((shard, key)):
                 return cell, row
         return None, None
@@ -86,7 +84,7 @@ class Model:
             store.rows = {
                 (shard, key): row
                 for (shard, key), row in store.rows.items()
-                if (cell, shard) in get_owners(store.slot_map, key[0])
+                if (cell, shard) in store.slot_map.list_holders(key[0])
             }
 
     def recover(self, written_cells):
@@ -96,15 +94,18 @@ class Model:
         self.spread_map(written_cells)
         self.purge_stale_rows()
 
+    def recover_with_interruptions(self):
+        for _ in range(self.rng.randint(0, 2)):
+            self.recover(self.rng.sample(range(CELL_COUNT), self.rng.randint(1, CELL_COUNT - 1)))
+        self.recover(self.stores)
+
     def restore_cells(self):
         """Return whether every row of the other stores is still served."""
         rng, served = self.rng, {key: self.read_program(key) for key in KEYS}
         restored_cells = rng.sample(range(CELL_COUNT), rng.randint(0, CELL_COUNT - 1))
         for cell in restored_cells:
             self.stores[cell] = deepcopy(rng.choice(self.backups[cell]))
-        for _ in range(rng.randint(0, 2)):
-            self.recover(rng.sample(range(CELL_COUNT), rng.randint(1, CELL_COUNT - 1)))
-        self.recover(self.stores)
+        self.recover_with_interruptions()
         return all(
             self.read_program(key)[1] == row
             for key, (cell, row) in served.items()
@@ -125,10 +126,38 @@ class Model:
                 lossy_count += not self.restore_cells()
         return lossy_count
 
+    def run_without_faults(self, step_count):
+        for _ in range(step_count):
+            (self.write_program if self.rng.random() < 0.8 else self.advance_resize)()
 
+    def count_lost_backup_rows(self):
+        """Restore all cells but one from the same moment, and read the slots that move into it."""
+        self.run_without_faults(30)
+        backups, rows = deepcopy(self.stores), {key: self.read_program(key) for key in KEYS}
+        backup_map, intact_cell = self.slot_map, self.rng.randrange(CELL_COUNT)
+        self.run_without_faults(12)
+        self.spread_map([intact_cell])
+        keys = []
+        for key in KEYS:
+            target_cell, *source_cells = (cell for cell, _ in self.slot_map.list_holders(key[0]))
+            is_incoming = target_cell == intact_cell and set(source_cells) - {intact_cell}
+            if is_incoming and all(s[0] != intact_cell for s in backup_map.list_holders(key[0])):
+                keys.append(key)
+        self.stores = backups | {intact_cell: self.stores[intact_cell]}
+        self.recover_with_interruptions()
+        return sum((self.read_program(key)[1] or 0) < (rows[key][1] or 0) for key in keys)
+
+
+@pytest.mark.parametrize("version", [5, 6])
 @pytest.mark.parametrize("continues_every_move", [False, True])
-def test_recovery_keeps_every_row_of_an_intact_store(monkeypatch, continues_every_move):
+def test_recovery_keeps_every_row_of_an_intact_store(monkeypatch, continues_every_move, version):
     if continues_every_move:
-        monkeypatch.setattr(claims, "_choose_owners", lambda _, owners, winner: owners[winner])
-    lossy_seeds = [seed for seed in range(300) if Model(seed).count_lossy_recoveries()]
+        monkeypatch.setattr(claims, "_choose_holders", lambda _, holders, winner: holders[winner])
+    lossy_seeds = [seed for seed in range(300) if Model(seed, version).count_lossy_recoveries()]
     assert bool(lossy_seeds) == continues_every_move, lossy_seeds
+
+
+@pytest.mark.parametrize("version", [5, 6])
+def test_open_move_reads_every_row_of_a_backup_from_fleet_version_6(version):
+    lossy_seeds = [seed for seed in range(300) if Model(seed, version).count_lost_backup_rows()]
+    assert bool(lossy_seeds) == (version < 6), lossy_seeds

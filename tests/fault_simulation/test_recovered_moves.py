@@ -3,12 +3,8 @@
 import sqlite3
 from contextlib import closing
 
-import pytest
-
-from plas.admin.recovery_plan import Loss
 from plas.admin.resize_connection import resize_fleet
 from plas.deploy.data_directory import CellSize
-from plas.runtime.config import ConfigError
 from plas.scheduler.log.compaction import Compaction
 from tests.fault_simulation.test_recovery import STATEFUL_ROLES, select_results
 from tests.fault_simulation.test_recovery_witnesses import interrupt_resize
@@ -63,22 +59,3 @@ def test_backup_has_no_text_of_deleted_programs_whose_slots_are_returning(start_
     fleet.send_requests("DELETE", "")
     interrupt_resize(fleet, [1, 0], "_finish_resize")
     assert b"/calls/private" not in (fleet.back_up(0) / "store.sqlite").read_bytes()
-
-
-def restore_backup_of_an_earlier_resize(fleet):
-    """Return the results of the backup. Cell 0 is restored while it moves programs to cell 1."""
-    results = fleet.run_calls()
-    interrupt_resize(fleet, [2], "_finish_resize")
-    backup_path = fleet.back_up(0)
-    fleet.run_command(resize_fleet(fleet.config))
-    interrupt_resize(fleet, [0, 1], "_finish_resize")
-    fleet.stop(0, STATEFUL_ROLES)
-    fleet.restore(0, backup_path)
-    fleet.start(0, ["store"])
-    return results
-
-
-def test_recovery_names_the_loss_of_a_slot_that_a_backup_has_in_two_shards(start_fleet):
-    restore_backup_of_an_earlier_resize(fleet := start_fleet(1, SeparateRolesFleet))
-    with pytest.raises(ConfigError, match="cell 0 has 50% of the slots in two shards"):
-        fleet.recover(Loss.RESTORE)

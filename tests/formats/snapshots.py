@@ -12,6 +12,7 @@ GATES = {
     "protocol.Error.01|'internal_error'": "scheduler/server/driver.py",
     "protocol.FromScheduler|protocol.Probe": "scheduler/server/driver.py",
     "protocol.Probe": "scheduler/server/driver.py",
+    "protocol.Resize.07": "admin/claims.py",
     "protocol.ToScheduler|protocol.Probe": "scheduler/server/driver.py",
     "gateway.ResponseId.09": "gateway/compatible/sender.py",
     "protocol.Error.01|'root_outdated'": "scheduler/core/call_index.py",

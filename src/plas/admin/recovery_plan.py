@@ -74,8 +74,9 @@ def plan_recovery(config: ClusterConfig, evidence: Evidence, now_ms: int) -> Rec
         raise ConfigError("no cell with shards is left")
     base = find_latest_map(slot_maps) if slot_maps else evidence.known_map
     fit = fit_slot_map(slot_maps, base, heirs)
-    plan = RecoveryPlan(fit.slot_map, held_cells | fit.discarded_counts.keys())
-    plan.outdated_cells = {*problems, *evidence.idle_cells, *fit.discarded_counts}
+    older_cells = {*fit.discarded_counts, *fit.supplied_counts}
+    plan = RecoveryPlan(fit.slot_map, held_cells | older_cells)
+    plan.outdated_cells = {*problems, *evidence.idle_cells, *older_cells}
     plan.findings += [(Loss.ANY, f"cell {cell} is given up") for cell in evidence.lost_cells]
     plan.findings += [(loss, f"cell {cell}: {text}") for cell, (loss, text) in problems.items()]
     for cell in sorted(set(evidence.idle_cells) - problems.keys()):
@@ -86,17 +87,18 @@ def plan_recovery(config: ClusterConfig, evidence: Evidence, now_ms: int) -> Rec
         plan.findings.append((Loss.ANY, f"{text}; their programs are lost"))
     for cell, count in fit.cancelled_counts.items():
         text = f"cell {cell} lacks its part of {_format_share(count, base)}, which were moving"
-        plan.findings.append((Loss.ANY, f"{text}; those programs are lost"))
+        plan.findings.append((Loss.ANY, f"{text}; the programs that no store has are lost"))
     for cell, count in fit.split_counts.items():
         text = (
-            f"cell {cell} has {_format_share(count, base)} in two shards, of which a later move "
-            "reads only one; the other's programs are lost, unless the move's target is also "
+            f"cell {cell} has programs in {_format_share(count, base)} that a later move cannot "
+            "read before the upgrade is finalized; they are lost, unless the move's target is also "
             "restored or given up"
         )
         plan.findings.append((Loss.ANY, text))
-    for cell, count in fit.discarded_counts.items():
-        text = f"cell {cell} discards its older copy of {_format_share(count, base)}"
-        plan.findings.append((Loss.RESTORE if states[cell].is_restored() else Loss.ANY, text))
+    for verb, counts in (("supplies", fit.supplied_counts), ("discards", fit.discarded_counts)):
+        for cell, count in counts.items():
+            text = f"cell {cell} {verb} its older copy of {_format_share(count, base)}"
+            plan.findings.append((Loss.RESTORE if states[cell].is_restored() else Loss.ANY, text))
     plan.held_cells |= _list_changed_cells(evidence, fit.slot_map)
     version = 1 + max(
         now_ms, evidence.known_map.version, *(state.get_max_version() for state in states.values())

@@ -238,20 +238,19 @@ class Coordinator:
         if self._awaited_resize_id != resize.resize_id:
             self._awaited_resize_id = resize.resize_id
             self._remaining_wait_s = self._attempt_timeout_s
-        # After a recovery, a shard can both gain and lose slots.
-        sources = {
-            source: None
-            for slot in sorted({*resize.source.boundaries, *slot_map.assignment.boundaries})[:-1]
-            if (source := resize.source.get_shard(slot)) != slot_map.assignment.get_shard(slot)
-        }
-        if not all(await fleet.gather(self._sweep_shard(slot_map, resize, s) for s in sources)):
-            await fleet.sleep(STEP_INTERVAL_S)
-            self._remaining_wait_s -= STEP_INTERVAL_S * self._time_scale
-            return
-        remaining_shards = list_shards(resize.target_cells)
-        for cell, shard in sorted(sources.keys() - remaining_shards):
+        first_slots: dict[ShardAddress, int] = {}
+        # A target keeps the first copy that it gets, so the sources with later copies come first.
+        for rank, assignment in enumerate(slot_map.list_assignments()[1:], 1):
+            sweeps = (self._sweep_shard(slot_map, s, rank) for s in slot_map.list_sources(rank))
+            if not all(await fleet.gather(sweeps)):
+                await fleet.sleep(STEP_INTERVAL_S)
+                self._remaining_wait_s -= STEP_INTERVAL_S * self._time_scale
+                return
+            for start, _, source in assignment.iterate_ranges():
+                first_slots.setdefault(source, start)
+        for cell, shard in sorted(first_slots.keys() - list_shards(resize.target_cells)):
             # The totals follow a slot, so a store from before the merge also has outdated slots.
-            first_slot = resize.source.boundaries[resize.source.shards.index((cell, shard))]
+            first_slot = first_slots[cell, shard]
             heir_cell, heir_shard = slot_map.assignment.get_shard(first_slot)
             closing = ListPrograms(0, shard, slot_map.version, None, ends_resize=True)
             await fleet.fetch(cell, closing)
@@ -268,12 +267,14 @@ class Coordinator:
             min_map_versions=dict.fromkeys(resize.target_cells, slot_map.version),
         )
 
-    async def _sweep_shard(self, slot_map: SlotMap, resize: Resize, source: ShardAddress) -> bool:
-        """Move and purge the programs that `source` must hand over. Return whether none is left.
+    async def _sweep_shard(self, slot_map: SlotMap, source: ShardAddress, rank: int) -> bool:
+        """Move and purge the programs of the slots whose holder with the index `rank` is `source`.
 
+        Return whether none is left. A restored shard also lists stale copies, which must not move.
         The live programs come first, because they can become stored but not the reverse.
         """
-        cell, shard = source
+        (cell, shard), resize = source, slot_map.resize
+        assert resize is not None
 
         async def move_programs(keys: list[str]) -> bool:
             is_complete = True
@@ -294,7 +295,8 @@ class Coordinator:
             )
             if not isinstance(page, ProgramKeys):
                 return False
-            groups = (page.keys[index::stride] for index in range(min(stride, len(page.keys))))
+            keys = [k for k in page.keys if source in slot_map.list_key_holders(k)[rank : rank + 1]]
+            groups = (keys[index::stride] for index in range(min(stride, len(keys))))
             if not all(await self._fleet.gather(map(move_programs, groups))):
                 return False
             if (after_key := page.last_key) is None:

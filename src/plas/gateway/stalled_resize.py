@@ -25,7 +25,7 @@ async def move_stalled_programs(owners: Owners) -> None:
         await asyncio.sleep(STALL_TIMEOUT_S)
         if owners.slot_map is not slot_map or slot_map.resize is None:
             continue
-        for source in slot_map.resize.source.count_slots() - slot_map.assignment.count_slots():
+        for source in slot_map.list_sources(1):
             if source[0] == owners.cells.own_cell:
                 with suppress(HttpError):
                     await _move_stored_programs(owners, slot_map, slot_map.resize.resize_id, source)
@@ -50,7 +50,7 @@ async def _move_stored_programs(
         page = await fetch(cell, ListPrograms(0, shard, slot_map.version, after_key))
         if not isinstance(page, ProgramKeys):
             return
-        # A shard with a later map also lists programs whose slots `slot_map` has not reassigned.
-        keys = [key for key in page.keys if slot_map.locate_key(key) != source]
+        # A shard also lists stale copies, and those that only a later map has reassigned.
+        keys = [key for key in page.keys if slot_map.list_key_holders(key)[1:2] == [source]]
         await asyncio.gather(*(move_programs(keys[index::stride]) for index in range(stride)))
         after_key = page.last_key

@@ -71,6 +71,9 @@ class Resize(msgspec.Struct, array_like=True, frozen=True):
     changes by the share of it that the shard gains or loses, so their sum stays constant."""
     legacy_is_stored_by_all_shards: bool = False
     """Unused since 0.5.0."""
+    earlier_sources: list[Assignment] = []
+    """Set by a recovery whose backups have a slot in further shards. Each has the programs that
+    `source` and those before it in this list lack. A shard that a slot repeats counts once."""
 
 
 class RecoveryScope(msgspec.Struct, array_like=True, frozen=True):
@@ -120,8 +123,25 @@ class SlotMap(Message):
         """Return the assignment before the open resize, or else the current one."""
         return self.resize.source if self.resize else self.assignment
 
+    def list_assignments(self) -> list[Assignment]:
+        """Return the current assignment, and then those from which programs are still moving."""
+        resize = self.resize
+        return [self.assignment, *([resize.source, *resize.earlier_sources] if resize else ())]
+
+    def list_holders(self, slot: int) -> list[ShardAddress]:
+        """Return the owner of `slot` and its sources. The first copy of a program is current."""
+        return list(dict.fromkeys(item.get_shard(slot) for item in self.list_assignments()))
+
+    def list_key_holders(self, key: str) -> list[ShardAddress]:
+        return self.list_holders(self.compute_key_slot(key))
+
+    def list_sources(self, rank: int) -> list[ShardAddress]:
+        """Return the shards that have the index `rank` among the holders of some slot."""
+        starts = {slot for item in self.list_assignments() for slot in item.boundaries[:-1]}
+        return sorted({s for slot in starts for s in self.list_holders(slot)[rank : rank + 1]})
+
     def has_slots(self, cell: int) -> bool:
-        return bool(self.assignment.list_ranges(cell) or self.get_source().list_ranges(cell))
+        return any(item.list_ranges(cell) for item in self.list_assignments())
 
     def get_deciding_cell(self) -> int:
         """Return the cell whose store decides the next version."""
@@ -160,6 +180,8 @@ class SlotMap(Message):
         if self.resize is None:
             return Counter()
         counts = self.resize.source.count_slots()
+        for source in self.resize.earlier_sources:
+            counts |= source.count_slots()
         for shard in list_shards(self.resize.target_cells):
             del counts[shard]
         return counts

@@ -52,7 +52,7 @@ class Summary(msgspec.Struct, kw_only=True):
 def observe_shards(slot_map: SlotMap, stats_by_shard: StatsByShard) -> list[ObservedShard]:
     """A shard that cannot serve is `resizing` if no program needs it to."""
     slot_owners = set(slot_map.assignment.shards)
-    former_owners = set(slot_map.resize.source.shards if slot_map.resize else ())
+    former_owners = {shard for item in slot_map.list_assignments()[1:] for shard in item.shards}
     shards = []
     for address, stats in stats_by_shard.items():
         state: ObservedState = "unreachable" if stats is None else stats.load.state

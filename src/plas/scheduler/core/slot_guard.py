@@ -18,8 +18,8 @@ class SlotGuard:
         self.address = address
         self.slot_maps = slot_maps
         self._recovery_version = recovery_version
-        self._absent_keys: set[tuple[int, str | tuple[bytes, ...]]] = set()
-        """With their resize IDs, the program keys and call keys that their source shards lack."""
+        self._absent_keys: set[tuple[int, ShardAddress, str | tuple[bytes, ...]]] = set()
+        """A resize ID, a source, and a program key or call keys that this source lacks."""
         self.transferred_keys = TransferredKeys(slot_maps)
 
     def owns_slot(self, key: str) -> bool:
@@ -27,10 +27,7 @@ class SlotGuard:
 
     def is_stale(self, key: str) -> bool:
         """Return whether the shard neither owns the slot of `key` nor is handing it over."""
-        slot_map = self.slot_maps.current
-        slot = slot_map.compute_key_slot(key)
-        source = slot_map.get_source()
-        return self.address not in (slot_map.assignment.get_shard(slot), source.get_shard(slot))
+        return self.address not in self.slot_maps.current.list_key_holders(key)
 
     def may_serve(self, key: str) -> bool:
         """Return whether the copy of `key` that the shard has acquired can be the current one.
@@ -46,17 +43,13 @@ class SlotGuard:
 
     def is_moving(self, key: str) -> bool:
         """Return whether the open resize has reassigned the slot of `key`."""
-        slot_map = self.slot_maps.current
-        slot = slot_map.compute_key_slot(key)
-        return slot_map.get_source().get_shard(slot) != slot_map.assignment.get_shard(slot)
+        return len(self.slot_maps.current.list_key_holders(key)) > 1
 
     def has_only_copy(self, key: str) -> bool:
         """Return whether the shard owns `key`, and knows that no other shard still has it."""
-        resize = self.slot_maps.current.resize
-        is_shared = (
-            resize and self.is_moving(key) and (resize.resize_id, key) not in self._absent_keys
-        )
-        return self.owns_slot(key) and not is_shared
+        slot_map = self.slot_maps.current
+        owner, *sources = slot_map.list_key_holders(key)
+        return owner == self.address and all(self._is_absent(source, key) for source in sources)
 
     def may_admit(self, key: str, request: Submit) -> bool:
         """Return false if the call ID of `request` belongs to the shard to which `key` is moving.
@@ -78,10 +71,14 @@ class SlotGuard:
     def build_redirect(self, request_id: int) -> Redirect:
         return Redirect(request_id, self.slot_maps.current.version)
 
-    def mark_absent(self, resize_id: int, key: str | tuple[bytes, ...]) -> None:
+    def mark_absent(self, move: Move, key: str | tuple[bytes, ...]) -> None:
         if len(self._absent_keys) >= MAX_ABSENT_KEY_COUNT:
             self._absent_keys.clear()  # A forgotten key only repeats its move.
-        self._absent_keys.add((resize_id, key))
+        self._absent_keys.add((move.resize_id, move.source, key))
+
+    def _is_absent(self, source: ShardAddress, key: str | tuple[bytes, ...]) -> bool:
+        resize = self.slot_maps.current.resize
+        return resize is not None and (resize.resize_id, source, key) in self._absent_keys
 
     def find_redirect(
         self,
@@ -102,28 +99,30 @@ class SlotGuard:
         """
         if not self.owns_slot(key):
             return None if is_live else self.build_redirect(request_id)
-        slot_map, absent_keys = self.slot_maps.current, self._absent_keys
+        slot_map = self.slot_maps.current
         forwarded_version = submit.forwarded_version if submit else None
         if forwarded_version is not None and forwarded_version < slot_map.last_recovery_version:
             message = "a recovery has overtaken this request; resubmit the same request"
             return Error(request_id, "outcome_unknown", message)
         if (resize := slot_map.resize) is None:
             return None
-        source = resize.source.get_shard(slot_map.compute_key_slot(key))
-        knows_program = (is_present and not is_deletion) or (resize.resize_id, key) in absent_keys
-        knows_call = not call_keys or (resize.resize_id, call_keys) in absent_keys
-        if source == self.address or (knows_program and knows_call):
-            return None
-        move = Move(
-            key,
-            resize.resize_id,
-            slot_map.version,
-            source,
-            self.address,
-            call_keys,
-            submit.alias if submit and submit.alias and not expects_calls() else b"",
-            submit.retry_key if submit else b"",
-            submit is not None and submit.is_retry,
-            is_deletion,
-        )
-        return MoveNeeded(request_id, move)
+        for index, source in enumerate(slot_map.list_key_holders(key)[1:]):
+            knows_program = (is_present and not is_deletion) or self._is_absent(source, key)
+            if knows_program and (not call_keys or self._is_absent(source, call_keys)):
+                continue
+            # In a further source, an alias or a retry could select an outdated copy of a program.
+            lookup = None if index else submit
+            move = Move(
+                key,
+                resize.resize_id,
+                slot_map.version,
+                source,
+                self.address,
+                call_keys,
+                lookup.alias if lookup and lookup.alias and not expects_calls() else b"",
+                lookup.retry_key if lookup else b"",
+                lookup is not None and lookup.is_retry,
+                is_deletion,
+            )
+            return MoveNeeded(request_id, move)
+        return None

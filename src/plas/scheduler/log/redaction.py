@@ -100,9 +100,8 @@ class LogRedactor:
             return True
         if slot_map is None or slot_map.needs_migration():
             return False
-        slot, address = slot_map.compute_key_slot(key), (self._cell, shard)
-        owners = slot_map.get_source().get_shard(slot), slot_map.assignment.get_shard(slot)
-        if address not in owners or owners[0] == owners[1]:
-            return address not in owners
+        holders, address = slot_map.list_key_holders(key), (self._cell, shard)
+        if address not in holders or len(holders) == 1:
+            return address not in holders
         # The source of a move has a program until its purge, and the target from its import.
         return status is None and (shard, key) not in self._live_keys

@@ -70,9 +70,9 @@ class Importer:
         if request.page.call_keys:  # Release 0.2.0 can have moved the program without them.
             self._commits.add_call_keys(key, request.page.call_keys)
         if request.move.call_keys:
-            self._guard.mark_absent(request.move.resize_id, request.move.call_keys)
+            self._guard.mark_absent(request.move, request.move.call_keys)
         if page.status == "absent":
-            self._guard.mark_absent(request.move.resize_id, key)
+            self._guard.mark_absent(request.move, key)
         if key in self._programs.by_key:
             self._commits.add_reply(peer, self._build_done_outcome(request))
         elif page.status == "absent":
