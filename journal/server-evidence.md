@@ -19,6 +19,11 @@ With these, the follow-up of the cache miss has one attempt, and 16 short calls 
 server. Those then counted as holding slots, so none returned for its promotion, and a promoted call preempted none. Four tests
 showed that.
 
+**A slow server needs timed tokens.** The duration of an unstreamed request includes its wait for a grammar or for media, so it only
+bounds the step time. Such samples still enter the fit, because nothing else shows a slow prefill. But a request with a slot moves only
+if tokens in the last 30 s were at least half a predicted step apart, and a canary is sent if none were timed. Subtracting an allowance
+for the wait was rejected without a trial, since a client can choose any wait.
+
 ## Two limits that remain
 
 **A request can run beside its retry** if its host is cut off. The host could abort its requests without output when its lease ends,

@@ -96,12 +96,43 @@ def test_slow_server_returns_only_attempts_that_can_move():
     harness.dispatch_call(4, attempt=4, priority=Priority(slowdown_target=2.0))
     harness.dispatch_call(5, prompt=pack_segment(5, 1000), priority=Priority(slowdown_target=2.0))
     harness.dispatch_call(6)
+    harness.engine.accept_step_time(0.2, 0.0)
     for call_count, expected_ids in ((1, [6]), (10, [6, 0, 1])):
         harness.engine.handle_command(ReturnCalls(0, call_count, context_tokens=1000), 0.0)
         results = harness.list_reports(Finished)
         assert [result.attempt_id for result in results] == expected_ids
     assert {result.outcome for result in results} == {"aborted"}
     assert sorted(harness.open_requests) == [2, 3, 4, 5]
+
+
+@pytest.mark.parametrize(
+    ("measured_step_s", "age_s", "expected_ids", "needs_canary"),
+    [
+        pytest.param(None, 0, [2], True, id="unmeasured"),
+        pytest.param(0.01, 0, [2], False, id="fast tokens"),
+        pytest.param(3.0, 0, [2, 0, 1], False, id="slow tokens"),
+        pytest.param(3.0, 31, [2], True, id="outdated measurement"),
+    ],
+)
+def test_delayed_requests_move_no_running_call_unless_tokens_are_slow(
+    measured_step_s, age_s, expected_ids, needs_canary
+):
+    harness = Harness(max_num_seqs=2)
+    for attempt_id in range(10, 14):
+        harness.dispatch_call(attempt_id, is_streaming=False)
+        harness.advance_time(3.0)
+        harness.send_delta(attempt_id, Delta("a"))
+        harness.complete_request(attempt_id)
+    assert harness.engine.requests.predict_decode_step_s() > 0.1
+    if measured_step_s is not None:
+        harness.engine.accept_step_time(measured_step_s, harness.now)
+    harness.advance_time(age_s)
+    for attempt_id in range(3):
+        harness.dispatch_call(attempt_id, is_streaming=False)
+    harness.engine.handle_command(ReturnCalls(0, 10, context_tokens=1000), harness.now)
+    results = harness.list_reports(Finished)
+    assert [item.attempt_id for item in results if item.outcome == "aborted"] == expected_ids
+    assert harness.engine.requests.needs_step_time == needs_canary
 
 
 def test_variant_shares_no_cached_context_with_its_model():

@@ -136,7 +136,8 @@ class ServerEngine:
         if isinstance(command, Dispatch):
             self._add_attempt(command, now)
         elif isinstance(command, ReturnCalls):
-            for moved in select_moved_attempts(self._attempts.values(), self._waiting, command):
+            attempts = self._attempts.values()
+            for moved in select_moved_attempts(attempts, self.requests, command, now):
                 self._finish_attempt(moved, "aborted", "another engine is faster", now)
         elif (attempt := self._attempts.get(command.attempt_id)) is None:
             return

@@ -188,8 +188,10 @@ class CircuitBreaker:
             is_trusted = asyncio.get_running_loop().time() < self._trusted_until
             has_slot = self._requests.has_free_slot()
             timeout_s = SILENCE_TIMEOUT_S if has_slot else self._get_stall_timeout_s()
-            can_be_queued = list_late_streams(self._requests) and self._can_send_canary()
-            if not is_trusted and (can_be_queued or self._is_stalled(timeout_s)):
+            needs_step_time = has_slot and self._requests.needs_step_time
+            needs_canary = needs_step_time or list_late_streams(self._requests)
+            is_canary_due = needs_canary and self._can_send_canary()
+            if not is_trusted and (is_canary_due or self._is_stalled(timeout_s)):
                 return
             clock = self._host.clock
             listed_s = (clock.get_time() - self._listed_at) / clock.time_scale
@@ -259,6 +261,7 @@ class CircuitBreaker:
             return bool(requests.by_attempt) or requests.received_at >= started_at
 
         result = await send_canary(self._client, self._info, has_other_work)
+        requests.needs_step_time = False
         self.back_off(result.error)
         if result.has_tokens:
             requests.canary_sent_at = started_at

@@ -41,9 +41,12 @@ def _can_move(attempt: Attempt) -> bool:
 
 
 def select_moved_attempts(
-    attempts: Iterable[Attempt], waiting_ids: Container[int], command: ReturnCalls
+    attempts: Iterable[Attempt], requests: OpenRequests, command: ReturnCalls, now: float
 ) -> list[Attempt]:
-    """Choose waiting attempts first and then the latest ones, which lose the least work."""
+    """Choose waiting attempts first and then the latest ones, which lose the least work.
+
+    A request that has a slot stays unless the times of tokens confirm that the server is slow.
+    """
     movable = [
         attempt
         for attempt in attempts
@@ -52,7 +55,11 @@ def select_moved_attempts(
         and attempt.dispatch.attempt <= MAX_MOVED_ATTEMPT
         and _can_move(attempt)
     ]
-    movable.sort(key=lambda item: (item.dispatch.attempt_id not in waiting_ids, -item.arrived_at))
+    if not requests.confirm_predicted_step(now):
+        running_ids = set(islice(requests.by_attempt, requests.slots.count))
+        movable = [item for item in movable if item.dispatch.attempt_id not in running_ids]
+    sent_ids = requests.by_attempt.keys()
+    movable.sort(key=lambda item: (item.dispatch.attempt_id in sent_ids, -item.arrived_at))
     return movable[: command.call_count]
 
 

@@ -28,6 +28,9 @@ SGLANG_REPORT_STEP_COUNT = 15
 OUTPUT_UPDATE_INTERVAL_S = 2.0
 MAX_LOAD_SHARE = 0.05
 """The duration of a request calibrates the cost model only if a load takes less of it."""
+MEASURED_STEP_MAX_AGE_S = 30.0
+MIN_MEASURED_STEP_SHARE = 0.5
+"""A time between tokens confirms the predicted step if it is at least this share of that."""
 
 
 class OpenRequest(msgspec.Struct, eq=False, gc=False):
@@ -113,6 +116,9 @@ class OpenRequests:
         """The latest time at which the server has reported its load."""
         self.reported_running_count: int | None = None
         """The result of the latest poll, or None if that has failed."""
+        self.needs_step_time = False
+        """Requests can move to a faster engine once a canary has measured a step."""
+        self._measured_step_s, self._step_measured_at = 0.0, -math.inf
         self._context_tokens = 0
         """The sum of the requests' `prompt_tokens` and `output_tokens`."""
         self.total_prefill_s = 0.0
@@ -186,7 +192,10 @@ class OpenRequests:
             follows_prefill = request.received_at <= self._prefilled_at
             oldest = None if follows_prefill else next(iter(self.prefilling.values()), None)
             prefill_s = 0.0 if oldest is None else self.predict_prefill_s(oldest)
-            request.mark = calibration.sample_decode(request.mark, output_tokens, now, prefill_s)
+            start = request.mark
+            request.mark = calibration.sample_decode(start, output_tokens, now, prefill_s)
+            if (step_count := request.mark.output_tokens - start.output_tokens) > 0:
+                self._store_step_time((now - start.time) / step_count, now)
 
     def record_completion(self, request: OpenRequest, now: float) -> None:
         """Learn from the usage, and take the only sample of an opaque request: its duration."""
@@ -205,6 +214,7 @@ class OpenRequests:
 
     def record_step_time(self, step_s: float, now: float) -> None:
         """Record the duration of a step that can have included a chunk of a recent prompt."""
+        self._store_step_time(step_s, now)
         prompt_sizes = [
             request.prompt_tokens
             for request in self.by_attempt.values()
@@ -216,6 +226,17 @@ class OpenRequests:
         if step_s > CHANGE_RATIO * (self.predict_decode_step_s() + prefill_s):
             self.update_predictions(now)
             self.calibration.restart_from_step(step_s, now)
+
+    def confirm_predicted_step(self, now: float) -> bool:
+        """Return whether tokens show steps as long as predicted. Request a canary if none is timed.
+
+        The fit also has the durations of whole requests, which include any wait of a request for
+        its own grammar, media or adapter.
+        """
+        if now - self._step_measured_at > MEASURED_STEP_MAX_AGE_S * self.time_scale:
+            self.needs_step_time = True
+            return False
+        return self._measured_step_s >= MIN_MEASURED_STEP_SHARE * self.predict_decode_step_s()
 
     def update_predictions(self, now: float) -> None:
         """Start the decodes of opaque requests that are due, and integrate the load up to `now`."""
@@ -326,6 +347,10 @@ class OpenRequests:
         return self.calibration.predict_prefill_s(
             cached_tokens, request.prompt_tokens - cached_tokens
         )
+
+    def _store_step_time(self, step_s: float, now: float) -> None:
+        self._measured_step_s, self._step_measured_at = step_s, now
+        self.needs_step_time = False
 
     def _update_outputs(self) -> None:
         """Add the outputs so far to the contexts. One can grow to many times its prompt."""
