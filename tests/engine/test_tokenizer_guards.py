@@ -87,3 +87,21 @@ async def test_counts_beyond_a_tenants_share_wait_and_then_fail(monkeypatch):
     assert "share" in report.error and not report.is_invalid
     assert not delayed.done()
     delayed.cancel()
+
+
+async def test_sglang_counts_a_prompt_with_a_prefill():
+    counter = build_counter(fetch := AsyncMock(return_value=b'{"count":7}'))
+    messages = b'[{"role":"user","content":"a"},{"role":"assistant","content":"b"}]'
+    command = CountPrompt(0, 1, "a", messages, b'{"continue_final_message":true}')
+    assert (await counter.answer_command(command, None)).token_count == 7
+    body = json.loads(fetch.call_args.args[1])
+    assert body["continue_final_message"]
+    assert "add_generation_prompt" not in body
+
+
+@pytest.mark.parametrize("accepts_messages", [True, False])
+async def test_rejected_count_is_an_error_unless_the_server_counts_no_messages(accepts_messages):
+    error = ServerError("invalid", 400)
+    fetch = AsyncMock(side_effect=[error, b'{"count":7}' if accepts_messages else error])
+    report = await count_content(build_counter(fetch), "a")
+    assert (report.token_count, report.is_invalid) == (None, accepts_messages)

@@ -60,6 +60,12 @@ def _copy_effort_to_template(body: bytes) -> bytes:
     return msgspec.json.encode({**fields, "chat_template_kwargs": arguments})
 
 
+def _remove_generation_option(body: bytes) -> bytes:
+    """SGLang's chat route ignores `add_generation_prompt`, whereas its `/tokenize` does not."""
+    fields = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
+    return msgspec.json.encode(fields) if fields.pop("add_generation_prompt", None) else body
+
+
 async def tokenize_with_effort(client: ServerClient, model: str, effort: str) -> list[int] | None:
     """Return vLLM's prompt for a test message, or None after an error."""
     fields = {"model": model, "messages": [CANARY_MESSAGE], "reasoning_effort": effort}
@@ -246,6 +252,29 @@ class TokenCounter:
         """Return None if the server has no route for this. Raises `ServerError`."""
         if isinstance(prompt := conversation.text_prompt, list):
             return len(prompt)
+        try:
+            return await self._fetch_count(conversation, tenant_salt)
+        except ServerError as error:
+            # A proxy can reject an unknown route with any status, or close the connection.
+            if self._info.kind == "generic" or error.status in MISSING_ROUTE_STATUSES:
+                return None
+            can_be_unsupported = self._info.kind != "vllm" and error.is_invalid_request()
+            if can_be_unsupported and not await self._can_count_messages():
+                return None
+            raise
+
+    async def _can_count_messages(self) -> bool:
+        """Some versions of SGLang accept only text, and reject the format of every request."""
+        try:
+            return await self._fetch_count(Conversation([CANARY_MESSAGE]), None) is not None
+        except ServerError as error:
+            if error.is_invalid_request():
+                return False
+            raise
+
+    async def _fetch_count(self, conversation: Conversation, tenant_salt: str | None) -> int | None:
+        """Return None if the response has no count. Raises `ServerError`."""
+        prompt = conversation.text_prompt
         request, client = Request(conversation, None, is_streamed=False), self._client
         body = encode_request(request, self._info, tenant_salt)
         try:
@@ -256,19 +285,10 @@ class TokenCounter:
                 body = msgspec.json.encode({"content": prompt, "add_special": True})
             elif self._info.kind == "vllm":
                 body = _copy_effort_to_template(body)
+            elif self._info.kind == "sglang":
+                body = _remove_generation_option(body)
             data = await client.fetch("/tokenize", body, TIMEOUT_S)
             result = msgspec.json.decode(data, type=_Tokens)
         except (msgspec.DecodeError, UnicodeError, RecursionError):
             return None
-        except ServerError as error:
-            # Some versions of SGLang accept only text, and reject the format of the request.
-            is_unsupported = self._info.kind != "vllm" and error.is_invalid_request()
-            # A proxy can reject an unknown route with any status, or close the connection.
-            if (
-                is_unsupported
-                or self._info.kind == "generic"
-                or error.status in MISSING_ROUTE_STATUSES
-            ):
-                return None
-            raise
         return result.count or len(result.tokens) or None
