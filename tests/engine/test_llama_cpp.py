@@ -181,3 +181,29 @@ def test_context_is_that_of_one_slot(server, start_cluster):
     with Client(cluster.url) as client:
         wait_until(lambda: client.get_cluster().engine_count)
     assert httpx.get(f"{cluster.url}/v1/models").json()["data"][0]["max_model_len"] == 1024 // 4
+
+
+def test_completed_output_at_the_end_of_a_prompt_is_not_repeated(server, start_cluster):
+    server.start()
+    cluster = start_cluster("--server-url", server.url)
+    question = {"role": "user", "content": "Count from 1 to 10."}
+
+    def create_response(**fields):
+        body = {"temperature": 0, "max_output_tokens": 2} | fields
+        response = httpx.post(f"{cluster.url}/v1/responses", json=body, timeout=TIMEOUT_S)
+        return response.raise_for_status().json()
+
+    parent = create_response(input=[question], max_output_tokens=12)
+    [message] = parent["output"]
+    parent_text = message["content"][0]["text"]
+    for fields in (
+        {"input": [question, message | {"status": "completed"}]},
+        {"input": [], "previous_response_id": parent["id"]},
+    ):
+        assert parent_text not in create_response(**fields)["output"][0]["content"][0]["text"]
+    with Client(cluster.url) as client:
+        first = client.run_call("p", "c0", build_request("Count.", 12, temperature=0.0))
+        body = {"parent": "c0", "messages": [], "max_tokens": 2}
+        url = f"{cluster.url}/v1/programs/p/calls/c1?wait_s={TIMEOUT_S}"
+        second = httpx.put(url, json=body, timeout=TIMEOUT_S).raise_for_status().json()
+    assert first.text not in second["output"]["content"]

@@ -7,8 +7,9 @@ import zstandard
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from plas.engine.adapter.chunks import Choice, Chunk, Delta
 from plas.engine.adapter.conversation import InvalidPromptError, assemble_conversation
-from plas.engine.adapter.requests import Request, encode_request
+from plas.engine.adapter.requests import Request, encode_request, find_repeated_prefill
 from plas.engine.adapter.server_info import ServerInfo
 from plas.protocol.calls import Call, PromptPart, Timing
 from plas.protocol.sampling import Sampling
@@ -225,3 +226,44 @@ def test_follow_up_has_a_continued_message_as_one_turn(prefill, is_continued, ex
     output = Call("c", "completed", 1, 1, 0, 1, 1, 1, Timing(), text="x", details=result.details)
     body = build_body(build_conversation(messages, [USER], output=output))
     assert [message["content"] for message in body["messages"]] == ["hello", *expected, "hello"]
+
+
+def test_tool_options_apply_to_the_tools_of_a_message():
+    system = {"role": "system", "content": "a", "tools": TOOLS}
+    options = {"tool_choice": "none", "parallel_tool_calls": False}
+    body = build_body(build_conversation([system, USER], [USER], **options), kind="sglang")
+    assert body.items() >= options.items()
+
+
+def test_sglang_continues_the_text_of_a_chat_message_with_tool_calls():
+    tool_call = {"id": "1", "type": "function", "function": {"name": "f", "arguments": "{}"}}
+    messages = [USER, {"role": "assistant", "content": "a", "tool_calls": [tool_call]}]
+    conversation = build_conversation(messages, continue_final_message=True)
+    assert build_body(conversation, kind="sglang")["continue_final_message"]
+    assert "continue_final_message" not in build_body(conversation)
+
+
+@pytest.mark.parametrize(
+    ("kind", "options", "last_role"),
+    [
+        ("llama.cpp", {"continue_final_message": False}, "user"),
+        ("llama.cpp", {"continue_final_message": True}, "assistant"),
+        ("llama.cpp", {}, "assistant"),
+        ("vllm", {"continue_final_message": False}, "assistant"),
+    ],
+)
+def test_completed_message_is_not_the_last_on_llama_cpp(kind, options, last_role):
+    conversation = build_conversation([USER, {"role": "assistant", "content": "a"}], **options)
+    assert build_body(conversation, kind=kind)["messages"][-1]["role"] == last_role
+
+
+def test_reply_of_llama_cpp_repeats_neither_the_parts_nor_the_reasoning_of_a_prefill():
+    parts = [{"type": "text", "text": text} for text in ("It", "is")]
+    prefill = {"role": "assistant", "content": parts, "reasoning_content": "hmm"}
+    conversation = build_conversation([USER, prefill], continue_final_message=True)
+    sent_text = build_body(conversation, kind="llama.cpp")["messages"][-1]["content"]
+    chunk = Chunk([Choice(message=Delta(f"{sent_text} so", reasoning_content="hmm\n"))])
+    request = Request(conversation, 5, is_streamed=False)
+    info = ServerInfo(kind="llama.cpp", model="m")
+    chunk.remove_message_prefix(find_repeated_prefill(request, info))
+    assert chunk.choices[0].message == Delta(" so", reasoning_content="")

@@ -69,3 +69,13 @@ def test_sdk_does_not_encode_a_tool_description_as_base64():
 def test_sdk_encodes_a_file_as_base64():
     part = {"type": "file", "file": {"file_data": b"output"}}
     assert b"b3V0cHV0" in CallEncoder().encode_call(CallRequest([USER | {"content": [part]}]))[0]
+
+
+@pytest.mark.parametrize(("name", "expected_status"), [("run", 200), ("other", 400)])
+def test_tool_choice_can_name_a_tool_of_a_message(http, name, expected_status):
+    run, read, choice = (
+        {"type": "function", "function": {"name": item}} for item in ("run", "read", name)
+    )
+    messages = [{"role": "system", "content": "a", "tools": [run]}, USER]
+    body = {"messages": messages, "tools": [read], "tool_choice": choice, "max_tokens": 2}
+    assert http.post("/v1/chat/completions", json=body).status_code == expected_status

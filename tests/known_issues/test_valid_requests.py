@@ -138,4 +138,4 @@ def test_unfinished_final_item_is_continued(scripted, item):
     scripted.send("POST", "/v1/responses", {"input": [USER, item | {"status": "incomplete"}]})
     options = scripted.owner.receive(calls.Submit).sampling.options
     with check_promise():
-        assert b"continue_final_message" in bytes(options)
+        assert b'"continue_final_message":true' in bytes(options)

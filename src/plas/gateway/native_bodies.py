@@ -102,6 +102,7 @@ def translate_call(data: bytes) -> tuple[CallInput, str | None]:
     call = CallInput(encode_messages(body.messages), tools, body, body.parent)
     call.depends_on, call.service_tier = body.depends_on or (), body.service_tier
     call.decoded_messages, call.retains_prompt = body.messages, True
+    call.starts_new_turn = bool(body.parent) and not body.messages
     return call, body.model
 
 

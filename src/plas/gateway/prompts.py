@@ -110,6 +110,8 @@ class CallInput(msgspec.Struct, gc=False):
     """That of the request. It is no part of the hashes, and servers do not get it."""
     has_message_tools: bool = False
     """A message can define a tool that `tools_message` lacks."""
+    starts_new_turn: bool = False
+    """The prompt can end with a completed output, which a server must not continue by default."""
     last_output: ChatMessage | None = None
     """`build_submit` sets this to the last assistant message."""
     hashed_keys: PromptKeys | None = None
@@ -327,6 +329,9 @@ def _split_extensions(call: CallInput) -> tuple[JsonObject | None, JsonObject]:
             unhashed_options[name] = extensions.pop(name)
     if call.disables_thinking:
         unhashed_options[DISABLE_THINKING_OPTION] = True
+    is_set = call.parameters.continue_final_message is not None
+    if call.starts_new_turn and not (is_set or "continue_final_message" in (extensions or ())):
+        unhashed_options["continue_final_message"] = False
     return extensions, unhashed_options
 
 

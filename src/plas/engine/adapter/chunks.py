@@ -89,11 +89,18 @@ class Chunk(msgspec.Struct, gc=False):
         for choice in self.choices or ():
             choice.delta = Delta(choice.text if isinstance(choice.text, str) else None)
 
-    def remove_message_prefix(self, prefix: str) -> None:
+    def remove_message_prefix(self, prefix: Delta) -> None:
+        """Remove the `content` and `reasoning_content` of `prefix` from those of each message."""
         for choice in self.choices or ():
-            if (message := choice.message) is not None and message.content:
-                content = message.content.removeprefix(prefix)
-                choice.message = msgspec.structs.replace(message, content=content)
+            if (message := choice.message) is None:
+                continue
+            content, reasoning = message.content, message.reasoning_content
+            content = content and content.removeprefix(prefix.content or "")
+            if reasoning and prefix.reasoning_content:  # The parser can trim its whitespace.
+                reasoning = reasoning.strip().removeprefix(prefix.reasoning_content.strip())
+            choice.message = msgspec.structs.replace(
+                message, content=content, reasoning_content=reasoning
+            )
 
 
 class Completion(msgspec.Struct, gc=False):

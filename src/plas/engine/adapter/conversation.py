@@ -46,6 +46,7 @@ class _MessageOutline(msgspec.Struct, gc=False):
     tool_calls: msgspec.Raw = msgspec.Raw()
     source_api: object = None
     tool_changes: msgspec.Raw = msgspec.Raw()
+    tools: msgspec.Raw = msgspec.Raw()
 
 
 class _ContentPart(msgspec.Struct, gc=False):
@@ -94,6 +95,8 @@ class Conversation(msgspec.Struct, gc=False):
     """An upper bound of the server's count, or None if the prompt has a media part."""
     count: PromptCount = msgspec.field(default_factory=PromptCount)
     has_media_uuid: bool = False
+    has_message_tools: bool = False
+    """A message has its own `tools`, which SGLang adds to those of the request."""
     needs_adaptation: bool = False
     """A message has a `TranslatedMessage.source_api`."""
     adapted_prefix: AdaptedPrefix = msgspec.field(default_factory=AdaptedPrefix)
@@ -138,9 +141,9 @@ def raise_as_invalid_prompt(function: Callable[_P, _ResultT]) -> Callable[_P, _R
     return call_function
 
 
-def join_text(content: str | list[dict[str, Any]] | None) -> str:
+def join_text(content: str | list[dict[str, Any]] | None, separator: str = "") -> str:
     if isinstance(content, list):
-        return "".join(str(part.get("text", "")) for part in content)
+        return separator.join(str(part.get("text", "")) for part in content)
     return content or ""
 
 
@@ -166,6 +169,7 @@ class AssembledPrompt(msgspec.Struct, gc=False):
     media_sources: frozenset[str] = frozenset()
     """See `iterate_media_sources`."""
     has_media_uuid: bool = False
+    has_message_tools: bool = False
     needs_adaptation: bool = False
     adapted_prefix: AdaptedPrefix = msgspec.field(default_factory=AdaptedPrefix)
     count: PromptCount = msgspec.field(default_factory=PromptCount)
@@ -205,6 +209,7 @@ def build_conversation(prompt: AssembledPrompt, options: bytes) -> Conversation:
         _options_decoder.decode(options) if options else {},
         count=prompt.count,
         has_media_uuid=prompt.has_media_uuid,
+        has_message_tools=prompt.has_message_tools,
         needs_adaptation=prompt.needs_adaptation,
         adapted_prefix=prompt.adapted_prefix,
     )
@@ -228,6 +233,8 @@ def _append_content(prompt: AssembledPrompt, content: bytes) -> None:
     tools_count, media_sources = 0, set[str]()
     for outline in outlines:
         prompt.json_bytes += len(outline.tool_calls) + len(outline.tool_changes)
+        prompt.json_bytes += len(outline.tools)
+        prompt.has_message_tools |= b"{" in bytes(outline.tools)
         prompt.needs_adaptation |= outline.source_api is not None
         if outline.role == TOOLS_ROLE:
             tools_count += 1

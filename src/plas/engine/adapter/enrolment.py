@@ -385,7 +385,7 @@ class Enrolment:
 
         def deliver_chunk(chunk: Chunk) -> None:
             nonlocal answered_at
-            if prefill:
+            if prefill is not None:
                 chunk.remove_message_prefix(prefill)
             # A cancelled request stays open until its task runs again.
             if self._tasks.get(attempt_id) is not get_task():

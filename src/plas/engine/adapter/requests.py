@@ -4,6 +4,7 @@ from typing import Any, cast
 
 import msgspec
 
+from plas.engine.adapter.chunks import Delta
 from plas.engine.adapter.conversation import (
     Conversation,
     InvalidPromptError,
@@ -13,10 +14,13 @@ from plas.engine.adapter.conversation import (
 )
 from plas.engine.adapter.dialects import adapt_conversation
 from plas.engine.adapter.isolation import isolate_media_cache, isolate_prefix_cache
-from plas.engine.adapter.server_info import ServerInfo
+from plas.engine.adapter.server_info import ServerInfo, ServerKind
 
 _PLACEHOLDER = b"\0"
 """No valid JSON has this byte."""
+_EMPTY_USER_MESSAGE = msgspec.Raw(b'{"role":"user","content":""}')
+_PART_SEPARATORS = {"sglang": "", "llama.cpp": "\n\n"}
+"""SGLang continues only a string, and llama.cpp's reply repeats the text that it has joined."""
 
 
 class Request(msgspec.Struct, gc=False):
@@ -64,6 +68,9 @@ def encode_request_pieces(
         body["ignore_eos"] = True
     if conversation.tools is not None:
         body["tools"] = conversation.tools
+    elif conversation.has_message_tools:
+        if bytes(body.get("tool_choice", b"")) == b'"auto"':
+            del body["tool_choice"]  # That is SGLang's default, and vLLM rejects it.
     else:
         if bytes(body.get("tool_choice", b"")) in (b'"auto"', b'"none"'):
             del body["tool_choice"]  # The server rejects any other value, which requires a tool.
@@ -72,7 +79,7 @@ def encode_request_pieces(
         del body["messages"]
         body["prompt"] = conversation.text_prompt
     elif "add_generation_prompt" not in body:  # Otherwise the client has set the server's options.
-        _continue_final_message(body, needs_string=info.kind == "sglang")
+        _prepare_final_message(body, info.kind, conversation.needs_adaptation)
     if info.priority_sign:
         body["priority"] = info.priority_sign * request.rank
     if request.is_streamed:
@@ -98,20 +105,23 @@ def encode_request_pieces(
 
 
 @raise_as_invalid_prompt
-def find_repeated_prefill(request: Request, info: ServerInfo) -> str:
+def find_repeated_prefill(request: Request, info: ServerInfo) -> Delta | None:
     """Return the prefill with which llama.cpp starts an unstreamed reply, unlike a streamed one.
 
     A client that sets `add_generation_prompt` uses the server's own options, and gets its reply.
     """
     conversation = request.conversation
     if info.kind != "llama.cpp" or request.is_streamed:
-        return ""
+        return None
     body: dict[str, Any] = {**conversation.options, "messages": conversation.messages[-1:]}
     if "add_generation_prompt" in body:
-        return ""
-    _continue_final_message(body, needs_string=True)
-    is_continued = "continue_final_message" in body
-    return str(msgspec.json.decode(body["messages"][-1])["content"]) if is_continued else ""
+        return None
+    _prepare_final_message(body, info.kind, conversation.needs_adaptation)
+    if "continue_final_message" not in body:
+        return None
+    message = _decode_last_message(body["messages"])
+    reasoning = str(message.get("reasoning_content") or "")
+    return Delta(str(message["content"]), reasoning_content=reasoning)
 
 
 def select_max_tokens(
@@ -136,19 +146,36 @@ def _request_running_usage(body: dict[str, Any], info: ServerInfo) -> None:
         body["stream_options"]["continuous_usage_stats"] = True
 
 
-def _continue_final_message(body: dict[str, Any], needs_string: bool) -> None:
-    """Continue the client's final assistant message, if it asks for that."""
-    messages = body["messages"]
-    if bytes(body.pop("continue_final_message", b"")) != b"true" or not messages:
+def _prepare_final_message(body: dict[str, Any], kind: ServerKind, is_translated: bool) -> None:
+    """Apply `continue_final_message`. Without it, the server decides about a final output."""
+    option, messages = bytes(body.pop("continue_final_message", b"")), body["messages"]
+    if option == b"true" and messages:
+        _continue_final_message(body, kind, is_translated)
+    if kind != "llama.cpp" or option not in (b"true", b"false") or not messages:
         return
+    is_continued = "continue_final_message" in body
+    if not is_continued and _decode_last_message(messages)["role"] == "assistant":
+        messages.append(_EMPTY_USER_MESSAGE)  # No option keeps llama.cpp from continuing it.
+
+
+def _decode_last_message(messages: list[msgspec.Raw]) -> dict[str, Any]:
+    return msgspec.json.decode(split_messages(messages[-1])[-1], type=dict[str, Any])
+
+
+def _continue_final_message(body: dict[str, Any], kind: ServerKind, is_translated: bool) -> None:
+    messages = body["messages"]
     *earlier_messages, last_message = split_messages(messages[-1])
     message = msgspec.json.decode(last_message)
-    if message["role"] != "assistant" or message.get("tool_calls"):
+    if message["role"] != "assistant":
+        return
+    if message.get("tool_calls"):
+        if kind == "sglang" and not is_translated:  # Its chat route continues the message's text.
+            body["continue_final_message"] = True
         return
     messages[-1:] = earlier_messages
-    if message.get("content"):
-        if needs_string:  # Other servers have their own separator for content parts.
-            message["content"] = join_text(message["content"])
+    if content := message.get("content"):
+        if kind in _PART_SEPARATORS:
+            message["content"] = join_text(content, _PART_SEPARATORS[kind])
         messages.append(msgspec.Raw(msgspec.json.encode(message)))
         body |= {"continue_final_message": True, "add_generation_prompt": False}
     elif message.get("reasoning") or message.get("reasoning_content"):

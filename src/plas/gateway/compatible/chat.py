@@ -1,5 +1,6 @@
 """`POST /v1/chat/completions`."""
 
+import contextlib
 from collections.abc import Sequence
 from typing import Annotated, Any, Generic, Literal, TypeVar
 
@@ -30,6 +31,7 @@ from plas.gateway.native_bodies import Timing, build_timing
 from plas.gateway.prompts import CallInput, PromptEncoder, encode_tools
 from plas.gateway.sampling import (
     MAX_TOKEN_COUNT,
+    ChatTool,
     FunctionName,
     JsonObject,
     NamedToolChoice,
@@ -73,6 +75,10 @@ class ToolName(msgspec.Struct, gc=False):
 class AllowedTools(msgspec.Struct, gc=False):
     mode: Literal["auto", "required"]
     tools: list[ToolName]
+
+
+class _MessageTools(msgspec.Struct, gc=False):
+    tools: object = None
 
 
 class ChatToolChoice(msgspec.Struct, gc=False):
@@ -165,6 +171,7 @@ class ChatCompletion(msgspec.Struct, gc=False):
 _TEXT_CHUNK = b'%b[{"index":0,"delta":{"content":%b},"finish_reason":null}]}\n\n'
 _request_decoder = BodyDecoder(_RawChatRequest)
 _identity_decoder = msgspec.json.Decoder(ChatRequest[msgspec.Raw, msgspec.Raw], strict=False)
+_message_tools_decoder = msgspec.json.Decoder(list[_MessageTools])
 _tool_types_decoder = msgspec.json.Decoder(list[_ToolType] | None)
 _tool_fields_decoder = msgspec.json.Decoder(list[dict[str, msgspec.Raw]])
 _tools_decoder = msgspec.json.Decoder(list[msgspec.Raw])
@@ -339,7 +346,20 @@ def decode_request(
 ) -> CompletionRequest:
     body, call = decode_chat_request(data)
     call.messages = restore_history(call.messages, history)
+    if isinstance(choice := call.parameters.tool_choice, NamedToolChoice):
+        call.has_message_tools = _has_message_tool(call.messages, choice.function.name)
     return CompletionRequest(_build_identity(body, call.messages), call, lambda: call.messages)
+
+
+def _has_message_tool(messages: Sequence[EncodedMessage], name: str) -> bool:
+    """Return whether the `tools` of a message, which SGLang accepts, define the function `name`."""
+    for item in filter(lambda item: b'"tools"' in item, map(bytes, messages)):
+        for message in decode_json(_message_tools_decoder, b"[%b]" % item, "`messages`"):
+            with contextlib.suppress(msgspec.ValidationError):  # The server checks other forms.
+                tools = msgspec.convert(message.tools, list[ChatTool])
+                if any(tool.function.name == name for tool in tools):
+                    return True
+    return False
 
 
 def _decode_identity(data: bytes) -> RequestIdentity:

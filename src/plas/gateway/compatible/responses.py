@@ -101,8 +101,12 @@ def decode_request(
         response_id = (
             describe_preamble(prompts.hash, call, instructions) if is_stored else ResponseId()
         )
-    if items and conversation.decode_last_item().is_unfinished_message():
+    last_item = conversation.decode_last_item() if items else None
+    if last_item is not None and last_item.is_unfinished_message():
         call.parameters.continue_final_message = True  # As in vLLM's own route.
+    call.starts_new_turn = (
+        last_item is None or last_item.type == "item_reference" or item_format.is_output(last_item)
+    )
     response_id.has_input_tools = bool(input_tools) and has_other_tools(input_tools, listed_tools)
     references.check_complete()
     return CompletionRequest(
