@@ -34,6 +34,7 @@ DROPPABLE_FIELDS = {
     "protocol.SlotMap.14": "only a fleet that begins at version 6 sets it",
     "protocol.Submit.41": "only a shard at fleet version 6 acts on it",
     "scheduler.AbandonmentRecord.03": "without it, a new owner cancels the call after 60 s",
+    "scheduler.AttemptRecord.11": "without it, a recovered store charges a lost dispatch's ceiling",
     "scheduler.CallRecord.31": "without it, the prompt counts as retained",
     "scheduler.CallSummary.20": "without it, the prompt counts as retained",
 }

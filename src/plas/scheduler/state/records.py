@@ -140,6 +140,8 @@ class AttemptRecord(Record):
     decode_tokens: int = 0
     is_server_stream: bool = False
     """Whether it was dispatched to a real server for a stream, whose client has not left."""
+    recovery_version: int = 0
+    """The store's at the dispatch. After a later recovery, the log can lack the attempt's end."""
 
 
 class AbandonmentRecord(Record):
