@@ -267,3 +267,13 @@ def test_reply_of_llama_cpp_repeats_neither_the_parts_nor_the_reasoning_of_a_pre
     info = ServerInfo(kind="llama.cpp", model="m")
     chunk.remove_message_prefix(find_repeated_prefill(request, info))
     assert chunk.choices[0].message == Delta(" so", reasoning_content="")
+
+
+def test_follow_up_of_a_truncated_tool_call_has_valid_arguments():
+    arguments = ['{"path": "a"}', '{"path": "a']
+    tool_calls = [{"id": "1", "function": {"name": "f", "arguments": item}} for item in arguments]
+    encoded = json.dumps([item | {"type": "function"} for item in tool_calls]).encode()
+    output = Call("c", "completed", 1, 1, 0, 1, 1, 1, Timing(), tool_calls=encoded)
+    body = build_body(build_conversation([USER], [USER], output=output), kind="sglang")
+    sent_calls = body["messages"][1]["tool_calls"]
+    assert [item["function"]["arguments"] for item in sent_calls] == [arguments[0], "{}"]

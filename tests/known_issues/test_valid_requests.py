@@ -4,23 +4,15 @@ import json
 
 import httpx
 
-from plas.engine.adapter.conversation import assemble_conversation
-from plas.engine.adapter.requests import Request as ServerRequest
-from plas.engine.adapter.requests import encode_request
-from plas.engine.adapter.server_info import ServerInfo
 from plas.protocol import calls
 from plas.runtime.config import GatewaySettings
 from tests.engine.helpers import TIMEOUT_S
 from tests.engine.server_fleet import Fleet
-from tests.engine.server_harness import PROMPT_PARTS
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.test_cell_outage import send_request
-from tests.gateway.scripted import build_call
 from tests.known_issues.helpers import fetch_response
 from tests.known_issues.marks import check_promise, mark_open_bug, parametrize_trigger
 from tests.known_issues.test_unbounded_work import RESPONSES_TOOLS
-from tests.models.fleet import SIMULATED_MODELS
-from tests.operations.helpers import write_settings
 
 USER = {"role": "user", "content": "a"}
 MESSAGE_ITEM = {"type": "message", "role": "assistant", "content": "So"}
@@ -34,31 +26,6 @@ def encode_tool_call(tool_call_id, arguments):
 
 def post_json(url, body):
     return httpx.post(url, json=body, timeout=TIMEOUT_S, trust_env=False)
-
-
-@mark_open_bug("SGLang rejects arguments that are not JSON, and a stored output is not repaired")
-def test_follow_up_of_a_truncated_tool_call_has_valid_arguments_on_sglang():
-    output = build_call(tool_calls=encode_tool_call("id", '{"path": "a'), finish_reason="length")
-    tool_result = b'[{"role":"tool","tool_call_id":"id","content":"error"}]'
-    parts = [calls.PromptPart(PROMPT_PARTS[0].content, output), calls.PromptPart(tool_result, None)]
-    request = ServerRequest(assemble_conversation(parts, b""), 8)
-    body = json.loads(encode_request(request, ServerInfo(kind="sglang", model="m"), None))
-    [tool_call] = body["messages"][1]["tool_calls"]
-    with check_promise():
-        assert tool_call["function"]["arguments"].endswith("}")
-
-
-@mark_open_bug("the guessed history covers `model`, and the shard rejects the missing name first")
-def test_second_array_of_messages_does_not_hide_the_model(start_cluster, tmp_path):
-    cluster = start_cluster("--engines", 2, "--config", write_settings(tmp_path, SIMULATED_MODELS))
-    turns = [{"role": "assistant", "content": "answer"}, USER] * 8
-    messages = [{"role": "user", "content": "word " * 3000}, *turns]
-    url = f"{cluster.url}/v1/chat/completions"
-    body = {"messages": messages, "max_tokens": 1, "model": "large"}
-    post_json(url, {"examples": turns} | body).raise_for_status()
-    response = post_json(url, body | {"examples": turns})
-    with check_promise():
-        assert response.status_code == 200, response.text
 
 
 @parametrize_trigger("retry_id", "the gateway compares the server's random ID", "first", "second")

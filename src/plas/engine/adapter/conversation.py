@@ -20,7 +20,7 @@ from plas.protocol.chat import (
 )
 from plas.protocol.media_urls import iterate_media_sources
 from plas.protocol.text_prompts import join_prompt
-from plas.protocol.translation import DISABLE_THINKING_OPTION
+from plas.protocol.translation import DISABLE_THINKING_OPTION, is_json_object
 
 # What a chat template can add: a default system prompt with instructions for tools, and markers
 # around each message. The JSON punctuation of the messages is counted on top of these.
@@ -301,11 +301,12 @@ def _join_continuation(messages: list[msgspec.Raw]) -> None:
 
 
 def _encode_output(call: Call, is_vllm: bool) -> msgspec.Raw:
+    tool_calls = decode_tool_calls(call.tool_calls)
+    for tool_call in tool_calls:
+        if not is_json_object(tool_call.function.arguments):  # Servers reject truncated arguments.
+            tool_call.function.arguments = "{}"
     message = ChatMessage(
-        "assistant",
-        call.text,
-        decode_tool_calls(call.tool_calls) or None,
-        reasoning_content=call.reasoning or None,
+        "assistant", call.text, tool_calls or None, reasoning_content=call.reasoning or None
     )
     if is_vllm:  # Its `/tokenize` reads only this name, which another server can reject.
         message.reasoning = message.reasoning_content

@@ -62,6 +62,11 @@ def cut_history(
     return memoryview(body)[start:end], body[:start] + PLACEHOLDER + body[end:]
 
 
+def has_model_field(history: memoryview) -> bool:
+    """Return whether a wrong guess of `history` can have covered the body's `model`."""
+    return bool(stringzilla.find(history, b'"model"') >= 0)
+
+
 def restore_history(
     elements: Sequence[EncodedMessage], history: memoryview | None
 ) -> Sequence[EncodedMessage]:

@@ -11,7 +11,8 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from plas.gateway.compatible.history import MIN_BODY_BYTES, cut_history
+from plas.gateway.compatible.history import MIN_BODY_BYTES, cut_history, has_model_field
+from plas.gateway.compatible.models import DEFAULT_MODEL
 from plas.gateway.compatible.programs import (
     build_reply_alias,
     build_successor_id,
@@ -207,7 +208,9 @@ class Submission(CompletionSender):
             # An error can result from a wrong guess, so only that of the whole body is reported.
             with suppress(HttpError):
                 request = yield from self.translate(self.decode, data, history)
-                return request, self._build_submit(request, data)
+                # A shard rejects an unknown model before it looks for the history.
+                if request.identity.model != DEFAULT_MODEL or not has_model_field(history):
+                    return request, self._build_submit(request, data)
         request = yield from self.translate(self.decode, self.body)
         return request, self._build_submit(request, self.body)
 
