@@ -19,6 +19,7 @@ import pytest
 from plas.deploy.member.context import MemberContext
 from plas.deploy.member.etcd_client import CONFIRMATION_KEY, EtcdClient
 from plas.deploy.member.patroni import LEADER_KEY
+from plas.protocol.statistics import StoreStatus
 from plas.runtime.ports import PortReservations
 from plas.store.connect import create_store
 from plas.store.interface import CommitStatus
@@ -272,16 +273,24 @@ async def test_leader_is_confirmed_through_the_raft_log(servers: StoreServers) -
 
 
 async def test_status_reports_the_disk_and_a_lost_standby(servers: StoreServers) -> None:
+    async def wait_for_standby_count(count: int) -> StoreStatus:
+        """The primary counts only the standbys from which it has a recent status."""
+        async with asyncio.timeout(WAIT_TIMEOUT_S):
+            while True:
+                status = await retry_until_available(store.read_status)
+                if status.standby_count == status.synchronous_standby_count == count:
+                    return status
+                await asyncio.sleep(0.05)
+
     _, standby, _ = await wait_for_redundancy(servers)
     store = create_store(servers.config, 0)
-    status = await retry_until_available(store.read_status)
-    assert (status.standby_count, status.synchronous_standby_count) == (2, 2)
-    assert 0 < status.size_bytes < status.disk_total_bytes - status.disk_free_bytes
-    standby.kill()
-    async with asyncio.timeout(WAIT_TIMEOUT_S):
-        while (await retry_until_available(store.read_status)).synchronous_standby_count != 1:
-            pass
-    await store.close()
+    try:
+        status = await wait_for_standby_count(2)
+        assert 0 < status.size_bytes < status.disk_total_bytes - status.disk_free_bytes
+        standby.kill()
+        await wait_for_standby_count(1)
+    finally:
+        await store.close()
 
 
 async def test_standby_keeps_running_while_its_etcd_rejoins(servers: StoreServers) -> None:
