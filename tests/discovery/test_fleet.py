@@ -71,10 +71,10 @@ class DiscoveringFleet(SeparateRoles):
         wait_until(lambda: all(len(self.list_hosts(server)) == 1 for server in servers))
         wait_until(lambda: self.count_engines() == len(servers))
 
-    def stream_text(self, token_count):
+    def stream_text(self, token_count, **fields):
+        """By default the output is sampled, so the stream fails if its attempt is lost."""
         messages = [{"role": "user", "content": f"task {next(_task_indexes)}"}]
-        body = {"messages": messages, "max_tokens": token_count, "stream": True}
-        body["temperature"] = 0  # Only a deterministic stream continues across a retry.
+        body = {"messages": messages, "max_tokens": token_count, "stream": True, **fields}
         return read_text(self.send_request("/v1/chat/completions", body=body).raise_for_status())
 
     def run_status(self):
@@ -208,7 +208,7 @@ def test_call_on_a_deleted_pod_is_retried_at_the_drain_timeout(fleet):
     stuck_server.token_limit = 5
     with ThreadPoolExecutor() as executor:
         try:
-            stream = executor.submit(fleet.stream_text, 10)
+            stream = executor.submit(fleet.stream_text, 10, temperature=0)
             wait_until(lambda: any("task" in str(body) for body in stuck_server.requests))
             fleet.add_server("127.0.0.3")
             wait_until(lambda: fleet.count_engines() == 2)

@@ -5,7 +5,6 @@ import json
 import anthropic
 import pytest
 
-from plas.deploy.local import LocalCluster
 from plas.protocol import calls
 from plas.runtime.config import GatewaySettings
 from tests.gateway import conftest
@@ -50,16 +49,14 @@ def test_operator_can_omit_only_the_web_search_of_codex(start_scripted):
     assert scripted.send("POST", "/v1/responses", body).read_json()[0] == 400
 
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    """It has one engine, because placement can prefer another to a prefix that saves only 6 ms."""
-    with LocalCluster(tmp_path_factory.mktemp("cluster"), "--engines", 1) as cluster:
-        yield cluster
-
-
 @pytest.mark.parametrize("is_streaming", [False, True])
-def test_max_tokens_0_fills_the_cache_and_returns_no_output(cluster, is_streaming):
-    messages = [USER | {"content": f"{is_streaming} " * 400}]
+@pytest.mark.parametrize(("engine_count", "word_count"), [(1, 400), (4, 10_000)])
+def test_max_tokens_0_fills_the_cache_and_returns_no_output(
+    start_cluster, is_streaming, engine_count, word_count
+):
+    """Placement can prefer another engine to a prefix of 400 words, which saves only 6 ms."""
+    cluster = start_cluster("--engines", engine_count)
+    messages = [USER | {"content": f"{is_streaming} " * word_count}]
     arguments = {"model": "any", "messages": messages}
     arguments["extra_headers"] = {"X-Program-Id": f"warm-{is_streaming}"}
     with anthropic.Anthropic(base_url=cluster.url, api_key="unused") as client:

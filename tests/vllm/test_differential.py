@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import httpx
+import pytest
 
 from tests.engine.helpers import TIMEOUT_S, get_chunk_text, stream_chat, wait_until
 from tests.vllm import answers
@@ -143,6 +144,18 @@ def check_lost_attempt(client, cluster):
     assert (call["attempt_count"], call["usage"]["output_tokens"]) == (2, len(case.output) + 1)
 
 
+def check_lost_sampled_attempt(client, cluster):
+    """The stream ends in an error, and a repeat of its request gets the retry's whole output."""
+    case = Case("term " * 2000, max_tokens=20_000)
+    chunks = stream_chat(cluster.url, body := case.build_body(), "c1")
+    next(filter(None, map(get_chunk_text, chunks)))
+    os.kill(cluster.read_processes("engine")[0]["pid"], signal.SIGKILL)
+    with pytest.raises(AssertionError, match="stream_diverged"):
+        list(chunks)
+    assert "".join(map(get_chunk_text, stream_chat(cluster.url, body, "c1"))) == case.output
+    assert client.get(f"{cluster.url}/v1/programs/p/calls/c1").json()["attempt_count"] == 2
+
+
 def test_answers_equal_those_of_vllm(tmp_path, start_cluster):
     """This is one test, so that parallel workers do not each start a server."""
     with (
@@ -160,4 +173,5 @@ def test_answers_equal_those_of_vllm(tmp_path, start_cluster):
         compare_options(comparison)
         comparison.select_parsers()
         check_lost_attempt(client, cluster)
+        check_lost_sampled_attempt(client, cluster)
     assert not comparison.differences, "\n".join(comparison.differences[:20])
