@@ -107,6 +107,15 @@ class Index:
                 operations[event["operation"]].append(event)
         return operations
 
+    def _find_last_commit_time(self, cell, backup_at):
+        """A store without two of its members commits nothing, so its backup has an older state."""
+        loss_times = {
+            fault["node"]: fault["start"]
+            for fault in self.list_faults(backup_at, backup_at)
+            if fault["role"] == "db" and fault["cell"] == cell and fault["end"] > backup_at
+        }
+        return sorted(loss_times.values())[1] if len(loss_times) > 1 else backup_at
+
     def _remove_lost_history(self, restore):
         """Only the replies between the backup and the stop are void, outside the intact cell."""
         start, end = restore["backup_at"], restore["stopped_at"]
@@ -122,13 +131,7 @@ class Index:
                 keys.add(key := get_program_key(event))
                 if key not in intact_programs and not event.get("is_probe"):
                     lost_ids.add(id(event))
-        # A store without two of its members commits nothing, so a backup then has an older state.
-        loss_times = sorted(
-            fault["start"]
-            for fault in self.list_faults(start, start)
-            if fault["role"] == "db" and fault["cell"] in restore["cell"] and fault["end"] > start
-        )
-        committed_at = loss_times[1] if len(loss_times) > 1 else start
+        committed_at = min(self._find_last_commit_time(cell, start) for cell in restore["cell"])
         self.restored_programs = (
             dict.fromkeys(keys - intact_programs, committed_at) | self.restored_programs
         )
