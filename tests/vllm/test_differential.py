@@ -25,6 +25,9 @@ from tests.vllm.servers import PARSER_ARGUMENTS, deploy_vllm
 SWITCH_ARGUMENT = "--middleware=plas.bench.simulated_vllm.parser_switch.ParserSwitch"
 HERMES = TOOL_FORMATS["hermes"]
 ERROR_EVENT = {"error_status": 200}
+CLUSTER_OPTIONS = ("--time-scale=50", "--promotion-threshold-s=6000")
+"""Many parsers fail on some output, and such an error is final only after up to 90 model seconds
+of retries. The promotion threshold is 120 wall seconds."""
 
 
 class Comparison:
@@ -162,7 +165,7 @@ def test_answers_equal_those_of_vllm(tmp_path, start_cluster):
         deploy_vllm(tmp_path, *PARSER_ARGUMENTS, SWITCH_ARGUMENT, time_scale=100) as engines,
         httpx.Client(timeout=TIMEOUT_S) as client,
     ):
-        cluster = start_cluster(f"--server-url={engines.urls[0]}")
+        cluster = start_cluster(f"--server-url={engines.urls[0]}", *CLUSTER_OPTIONS)
         wait_until(lambda: client.get(f"{cluster.url}/v1/cluster").json()["engine_count"])
         comparison = Comparison(client, engines.urls[0], cluster.url)
         names = comparison.select_parsers()
