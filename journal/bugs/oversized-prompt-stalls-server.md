@@ -10,6 +10,8 @@ another tenant's calls ran again.
 **Fix.** The shard refuses a prompt whose estimate exceeds 131,072 tokens and eight times the longest context. It would need over
 32 bytes per token to fit.
 
-**Cost.** `truncation: auto` no longer cuts such a prompt, and the error states the estimate.
+With `truncation: auto`, the count is 524,288 tokens: 131,072 refused prompts that vLLM cuts, and no limit would let any client stall a server.
+
+**Cost.** `truncation: auto` no longer cuts a prompt beyond that limit, and the error states the estimate.
 
 **Test.** `test_prompt_far_beyond_every_context_reaches_no_server` (tests/scheduler/test_context_lengths.py).

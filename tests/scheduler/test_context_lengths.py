@@ -136,3 +136,12 @@ def test_prompt_far_beyond_every_context_reaches_no_server(build_harness, has_op
         message = harness.submit("c1", token_count=4_000_000)[0].message
     assert "tokens > 8191 maximum" in message
     assert not run_call(hosts, holder=None)
+
+
+@pytest.mark.parametrize(("token_count", "dispatch_count"), [(524_288, 1), (524_289, 0)])
+def test_prompt_that_may_be_truncated_has_a_higher_limit(
+    build_harness, token_count, dispatch_count
+):
+    harness, hosts = build_servers(build_harness, 8192)
+    submit_call(harness, "c0", token_count, SAMPLINGS["truncation"])
+    assert len(run_call(hosts, holder=hosts[0])) == dispatch_count

@@ -31,6 +31,8 @@ MAX_ESTIMATE_RATIO = 8
 MIN_REFUSED_TOKENS = 131_072
 """No server gets a prompt whose estimate exceeds both that multiple of the longest context and this
 count. It would need over 32 bytes per token to fit, and a server stalls while it tokenizes it."""
+MIN_REFUSED_TRUNCATED_TOKENS = 524_288
+"""It replaces `MIN_REFUSED_TOKENS` for a prompt that may be truncated."""
 
 _get_offer = attrgetter("spec.context_tokens", "spec.variants")
 
@@ -184,9 +186,10 @@ class PoolEngines:
         is_exact = sampling.has_exact_max_tokens or may_truncate_output(call, spec, longest_tokens)
         return replace(sampling, has_exact_max_tokens=is_exact, truncates_prompt=False)
 
-    def find_certain_overflow(self, estimated_tokens: int) -> str | None:
+    def find_certain_overflow(self, estimated_tokens: int, can_truncate: bool) -> str | None:
         """Return an error message if no server can hold the prompt, however it counts tokens."""
-        if estimated_tokens <= MIN_REFUSED_TOKENS:
+        min_tokens = MIN_REFUSED_TRUNCATED_TOKENS if can_truncate else MIN_REFUSED_TOKENS
+        if estimated_tokens <= min_tokens:
             return None
         context_tokens = self._get_recent_context_tokens("") or self._limits.context_tokens
         if estimated_tokens <= MAX_ESTIMATE_RATIO * context_tokens:

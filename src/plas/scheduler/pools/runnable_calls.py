@@ -65,7 +65,8 @@ class RunnableCalls:
         max_tokens = call.record.sampling.get_context_limit(self._limits.context_tokens) - 1
         error = None
         if self._engines.has_servers():
-            error = self._engines.find_certain_overflow(call.prompt_tokens)
+            can_truncate = call.record.sampling.truncates_prompt
+            error = self._engines.find_certain_overflow(call.prompt_tokens, can_truncate)
         if call.prompt_tokens > max_tokens and self.accepts_any_estimate(call):
             # The policy must see no prompt above the limit.
             call.prompt, call.prompt_tokens = clip_segments(call.prompt, max_tokens), max_tokens
