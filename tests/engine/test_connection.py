@@ -7,7 +7,12 @@ import socket
 
 import pytest
 
-from plas.engine.adapter.client import MAX_RETRY_AFTER_S, ServerClient, ServerError
+from plas.engine.adapter.client import (
+    MAX_BUFFER_BYTES,
+    MAX_RETRY_AFTER_S,
+    ServerClient,
+    ServerError,
+)
 from plas.engine.adapter.connection import Connection
 from tests.engine.helpers import TIMEOUT_S
 
@@ -90,6 +95,23 @@ def test_connection_probes_a_silent_server_so_that_a_half_open_one_ends(monkeypa
 def test_error_has_the_message_of_the_server(error):
     with pytest.raises(ServerError, match=r"^HTTP 400: cause$"):
         request_completions([build_response(json.dumps(error)).replace("200 OK", "400 Bad")], 1)
+
+
+@pytest.mark.parametrize("is_completion", [False, True])
+@pytest.mark.parametrize(("status", "message"), [(400, "HTTP 400: .*cause"), (200, "exceeds")])
+def test_rejection_beyond_the_size_limit_keeps_its_status(is_completion, status, message):
+    body = json.dumps({"message": "cause" + "a" * MAX_BUFFER_BYTES})
+
+    async def send_request():
+        async with connect_client([build_response(body).replace("200", str(status), 1)]) as client:
+            if is_completion:
+                await client.stream_completion(b"{}", pytest.fail)
+            else:
+                await client.fetch("/tokenize", b"{}", TIMEOUT_S)
+
+    with pytest.raises(ServerError, match=message) as raised:
+        asyncio.run(send_request())
+    assert raised.value.is_invalid_request() == (status == 400)
 
 
 def test_unstreamed_response_needs_no_last_chunk_if_its_document_is_complete():

@@ -112,9 +112,11 @@ class _Buffer:
     def __init__(self) -> None:
         self.data = bytearray()
 
-    def append(self, _status: int, data: bytes) -> None:
+    def append(self, status: int, data: bytes) -> None:
         self.data += data
         if len(self.data) > MAX_BUFFER_BYTES:
+            if status != 200:  # A validation error of SGLang quotes the request 28 times.
+                raise _build_status_error(ResponseHead(status, b""), self.data)
             raise ResponseTooLargeError
 
 
