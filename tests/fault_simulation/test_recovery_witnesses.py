@@ -1,15 +1,18 @@
 """A recovery loses nothing more if it has missed a rollback, an added cell or a delayed map."""
 
 import asyncio
+import shutil
 import signal
 import sqlite3
 from contextlib import closing
 from unittest.mock import patch
 
 import pytest
+import uvloop
 from msgspec.structs import replace
 
 from plas.admin import resize
+from plas.admin.recover import RecoveryOptions, recover_fleet
 from plas.admin.recovery_plan import Loss
 from plas.admin.resize_connection import FleetConnection, resize_fleet
 from plas.deploy.data_directory import CellSize
@@ -40,6 +43,11 @@ from tests.fault_simulation.test_stale_stores import (
 )
 
 start_fleet = test_stale_stores.start_fleet
+
+MISSED_CELL_FINDING = (
+    "cell 0 discards the results that it has stored in 50% of the slots since a recovery missed "
+    "cell 1; to keep those instead, pass --lost-cell 1"
+)
 
 
 def interrupt_resize(fleet, shard_counts, step_name):
@@ -206,9 +214,31 @@ def test_added_cell_keeps_its_programs_if_no_witness_remembers_it(start_fleet, i
     fleet.start(1, ["store"])
     with pytest.raises(ConfigError, match="cell 1"):
         fleet.recover(Loss.NONE)
-    assert "cell 0 discards its older copy of 50% of the slots" in fleet.recover()
+    assert MISSED_CELL_FINDING in fleet.recover()
     fleet.start()
     expect_results(fleet, results)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_results_in_the_slots_of_a_missed_cell_are_named_and_can_be_kept(start_fleet, is_restored):
+    fleet = start_fleet()
+    recover_with_stale_file(fleet, None)
+    fleet.start(0)
+    fleet.gateway_cell = 0
+    new_results = fleet.expect_new_results()
+    if is_restored:
+        shutil.rmtree(fleet.data_directory.parent / "backup-0")
+        backup_path = fleet.back_up(0)
+        fleet.stop(0, STATEFUL_ROLES)
+        fleet.restore(0, backup_path)
+    fleet.start(None, ["store"])
+    lines, options = [], RecoveryOptions(Loss.RESTORE)
+    with pytest.raises(ConfigError, match="--accept-loss"):
+        uvloop.run(recover_fleet(fleet.config, fleet.config_path, options, lines.append))
+    assert MISSED_CELL_FINDING in lines
+    fleet.stop(1)
+    fleet.recover(lost_cells=[1])
+    expect_results(fleet, new_results, "new")
 
 
 def test_cell_that_is_given_up_needs_no_entry_in_the_file(start_fleet):

@@ -7,7 +7,13 @@ from enum import IntEnum
 from msgspec.structs import replace
 
 from plas.admin.claims import find_latest_map, fit_slot_map
-from plas.protocol.slots import CellEntry, RecoveryScope, SlotMap, has_missed_change
+from plas.protocol.slots import (
+    CellEntry,
+    RecoveryScope,
+    SlotMap,
+    find_missed_cell,
+    has_missed_change,
+)
 from plas.protocol.wire import ShardPosition
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.store.interface import StoreState
@@ -97,8 +103,17 @@ def plan_recovery(config: ClusterConfig, evidence: Evidence, now_ms: int) -> Rec
         plan.findings.append((Loss.ANY, text))
     for verb, counts in (("supplies", fit.supplied_counts), ("discards", fit.discarded_counts)):
         for cell, count in counts.items():
-            text = f"cell {cell} {verb} its older copy of {_format_share(count, base)}"
-            plan.findings.append((Loss.RESTORE if states[cell].is_restored() else Loss.ANY, text))
+            share = _format_share(count, base)
+            loss = Loss.RESTORE if states[cell].is_restored() else Loss.ANY
+            text = f"cell {cell} {verb} its older copy of {share}"
+            if verb == "discards" and (missed_cells := _list_missed_cells(slot_maps, cell)):
+                options = " ".join(f"--lost-cell {missed_cell}" for missed_cell in missed_cells)
+                loss = Loss.ANY
+                text = (
+                    f"cell {cell} discards the results that it has stored in {share} since a "
+                    f"recovery missed cell {missed_cells[0]}; to keep those instead, pass {options}"
+                )
+            plan.findings.append((loss, text))
     plan.held_cells |= _list_changed_cells(evidence, fit.slot_map)
     version = 1 + max(
         now_ms, evidence.known_map.version, *(state.get_max_version() for state in states.values())
@@ -109,6 +124,18 @@ def plan_recovery(config: ClusterConfig, evidence: Evidence, now_ms: int) -> Rec
         last_recovery_version=version,
     )
     return plan
+
+
+def _list_missed_cells(slot_maps: dict[int, SlotMap], cell: int) -> list[int]:
+    """Return the cells with a store that the last recovery of `cell` did not know."""
+    recovered = slot_maps[cell]
+    return [
+        other_cell
+        for other_cell, slot_map in sorted(slot_maps.items())
+        if recovered.recovery_scope
+        and other_cell >= recovered.recovery_scope.cell_count
+        and find_missed_cell(recovered, slot_map) is not None
+    ]
 
 
 def _build_scope(evidence: Evidence) -> RecoveryScope | None:
