@@ -96,6 +96,7 @@ class Shard:
         create_policy: PolicyFactory,
         usage_origin: int = 0,
         guard: SlotGuard | None = None,
+        recovery_version: int = 0,
         trace_sink: list[TraceRecord] | None = None,
         probes: PeerProbes | None = None,
         quarantine: Quarantine | None = None,
@@ -114,6 +115,7 @@ class Shard:
         self._commits = commits = CommitQueue(self.commit_number)
         commits.trace_sink = trace_sink
         self.hosts = HostLinks(index, self.epoch, commits, usage_origin)
+        self.hosts.recovery_version = recovery_version
         replay = Replay(acquisition.records if acquisition else ())
         record = replay.shard or ShardRecord(usage_origin - 1, "")
         self.lost_hosts: tuple[LostHost, ...] = record.lost_hosts

@@ -226,6 +226,10 @@ class ReportHandler:
                 undelivered.append(attempt)
         self.handle_reports(link, snapshot.attempts, now)
         for attempt in undelivered:
+            if attempt.record.recovery_version != self._hosts.recovery_version:
+                # The attempt can have ended in a commit that the recovered store lacks.
+                self._lifecycle.end_attempt(attempt, attempt.record.ceiling_us, None, now)
+                continue
             # The host now drops frames of earlier generations, so this dispatch can never run.
             if attempt.call is not None:
                 attempt.call.record.attempt_count -= 1

@@ -113,6 +113,7 @@ class Attempts:
             ceiling_us,
             record.output_tokens,
             is_server_stream=call.is_streaming and engine.spec.is_server,
+            recovery_version=self._hosts.recovery_version,
         )
         attempt = Attempt(
             call,

@@ -190,6 +190,7 @@ class SchedulerServer:
             create_policy=self._create_policy,
             usage_origin=secrets.randbits(63),
             guard=SlotGuard((self._cell, index), self.slot_maps, self.recovery_version),
+            recovery_version=self.recovery_version,
             trace_sink=self.traces.records,
             probes=self._peers.probes,
             quarantine=self.failures.quarantines[index],

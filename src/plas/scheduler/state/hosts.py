@@ -57,6 +57,8 @@ class HostLinks:
         """The driver clears this while the store is silent, and so this owner can be cut off."""
         self.claims: dict[str, PoolClaim] = {}
         """The `CommandFrame.pools` of the next heartbeats."""
+        self.recovery_version = 0
+        """That of the store at the shard's acquisition."""
         self._by_generation: dict[int, HostLink] = {}
         self.shard = shard
         self._last_generation = epoch << EPOCH_SHIFT
