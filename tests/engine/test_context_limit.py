@@ -55,6 +55,31 @@ def test_output_gets_what_the_prompt_leaves(token_count, max_tokens, expected):
     assert enforce_limit(token_count, max_tokens) == (expected, None)
 
 
+@pytest.mark.parametrize(
+    ("token_count", "max_tokens", "longest_tokens", "is_overflow"),
+    [
+        (3900, 400, 8000, True),
+        (3600, 400, 8000, False),
+        (3900, 400, 0, False),
+        (None, 400, 8000, False),
+        (3000, None, 8000, True),
+        (3000, None, 4100, False),
+    ],
+)
+def test_output_overflows_a_short_server_only_if_a_longer_one_has_room(
+    token_count, max_tokens, longest_tokens, is_overflow
+):
+    info = ServerInfo(kind="vllm", model="m", context_tokens=4096)
+    sampling = Sampling(max_tokens or LIMIT_TOKENS, has_default_max_tokens=not max_tokens)
+    dispatch = Dispatch(0, 0, "t", "p", "c", 1, b"", ESTIMATED_TOKENS, sampling, 0, 0, 0.0)
+    dispatch.longest_context_tokens = longest_tokens
+    conversation = assemble_conversation(PROMPT_PARTS, b"")
+    conversation.max_prompt_tokens = None
+    counter = TokenCounter(tokenizer := Tokenizer(token_count), info, LIMIT_TOKENS)
+    assert bool(asyncio.run(counter.enforce_limit(dispatch, conversation, None))) == is_overflow
+    assert tokenizer.request_count == bool(longest_tokens)
+
+
 def test_prompt_beyond_the_limit_is_rejected_although_its_estimate_fits():
     assert "10000 tokens" in enforce_limit(LIMIT_TOKENS, 10)
 

@@ -121,6 +121,7 @@ def test_only_the_longest_server_may_lower_max_tokens(build_harness):
     harness.submit("c0", token_count=20_000)
     dispatches = run_call(hosts, holder=hosts[1])
     assert [item.sampling.has_exact_max_tokens for item in dispatches] == [True, False]
+    assert [item.longest_context_tokens for item in dispatches] == [262_144, 0]
     assert harness.get_call("c0").status == "completed"
 
 

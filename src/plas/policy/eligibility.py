@@ -11,6 +11,7 @@ from typing import Generic, NamedTuple, Protocol, TypeVar
 
 from plas.policy.views import OpenCall
 from plas.protocol.engines import EngineSpec
+from plas.protocol.sampling import Sampling
 
 UNLIMITED_OUTPUT_TOKENS = 32_768
 """A call without `max_tokens` needs room for an output of this length."""
@@ -50,8 +51,12 @@ def get_context_length(spec: EngineSpec) -> float:
 
 def compute_needed_tokens(call: OpenCall, longest_tokens: float) -> float:
     """Return the context length that `call` needs, if no engine has more than `longest_tokens`."""
-    sampling = call.record.sampling
     prompt_tokens = max(call.prompt_tokens or call.known_prompt_tokens, call.min_context_tokens)
+    return compute_context_tokens(call.record.sampling, prompt_tokens, longest_tokens)
+
+
+def compute_context_tokens(sampling: Sampling, prompt_tokens: int, longest_tokens: float) -> float:
+    """Like `compute_needed_tokens`, for a prompt of a given size."""
     limit_tokens, output_tokens = sampling.context_tokens or math.inf, sampling.max_tokens
     if sampling.has_default_max_tokens and output_tokens >= limit_tokens:
         output_tokens = UNLIMITED_OUTPUT_TOKENS

@@ -18,6 +18,7 @@ from plas.engine.adapter.conversation import (
 from plas.engine.adapter.count_limits import CountPacer, measure_text_bytes
 from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.server_info import ServerInfo
+from plas.policy.eligibility import compute_context_tokens
 from plas.protocol.calls import PromptPart
 from plas.protocol.engines import UNKNOWN_CONTEXT_TOKENS, CountPrompt, Dispatch, PromptCounted
 from plas.protocol.segments import BYTES_PER_TOKEN, MAX_BYTES_PER_TOKEN, find_context_overflow
@@ -161,7 +162,9 @@ class TokenCounter:
         if max_prompt_tokens + sampling.max_tokens <= limit_tokens:
             return None
         if is_server_limit and not sampling.truncates_prompt:
-            return None
+            if not self._needs_longer_server(dispatch, max_prompt_tokens):
+                return None
+            return await self._find_output_overflow(dispatch, conversation, tenant_salt)
         token_count = await self._measure_prompt(dispatch, conversation, tenant_salt)
         if sampling.truncates_prompt and (token_count is None or token_count >= limit_tokens):
             if token_count is None or not server_tokens:
@@ -184,6 +187,22 @@ class TokenCounter:
         if is_exact and server_tokens and checked_tokens.get(self._info.kind, 0) > server_tokens:
             return overflow or describe_output_overflow(sampling.max_tokens, server_tokens)
         return overflow
+
+    def _needs_longer_server(self, dispatch: Dispatch, prompt_tokens: int) -> bool:
+        sampling, longest_tokens = dispatch.sampling, dispatch.longest_context_tokens
+        needed_tokens = compute_context_tokens(sampling, prompt_tokens, longest_tokens)
+        return needed_tokens > (self._info.context_tokens or longest_tokens)
+
+    async def _find_output_overflow(
+        self, dispatch: Dispatch, conversation: Conversation, tenant_salt: str | None
+    ) -> str | None:
+        """vLLM and llama.cpp end an output at their context, and report no overflow themselves."""
+        token_count = await self._measure_prompt(dispatch, conversation, tenant_salt)
+        if not (token_count and self._needs_longer_server(dispatch, token_count)):
+            return None
+        context_tokens = self._info.context_tokens or 0
+        overflow = find_context_overflow(token_count, context_tokens)
+        return overflow or describe_output_overflow(dispatch.sampling.max_tokens, context_tokens)
 
     async def count_rejected_prompt(
         self, conversation: Conversation, tenant_salt: str | None

@@ -100,7 +100,6 @@ class Attempts:
             record.text, record.output_tokens = "", 0
         if engine.spec.is_server:
             ceiling_us = max(ceiling_us, self._estimate_max_service_us(call, engine.spec))
-            sampling = self._engines.build_server_sampling(call, engine.spec)
         elif call.prompt_tokens + sampling.max_tokens > limit_tokens:
             max_tokens = max(1, limit_tokens - call.prompt_tokens)
             sampling = msgspec.structs.replace(sampling, max_tokens=max_tokens)
@@ -159,7 +158,9 @@ class Attempts:
             stream_routes=list_stream_routes(call) if call.streams else (),
             model=call.member.model,
         )
-        if engine.spec.host_tier is not None and not engine.spec.is_server:
+        if engine.spec.is_server:
+            self._engines.require_overflow_report(call, engine.spec, dispatch)
+        elif engine.spec.host_tier is not None:
             dispatch.transfer_tokens = self.transfers.request_context(call, engine, attempt_id)
         self._hosts.add_command(link, dispatch)
         if engine.spec.is_server and self._has_store:

@@ -13,8 +13,7 @@ from plas.policy.eligibility import (
     may_truncate_output,
 )
 from plas.protocol.balancing import ModelSummary
-from plas.protocol.engines import SIMULATED_MODEL, EngineSpec
-from plas.protocol.sampling import Sampling
+from plas.protocol.engines import SIMULATED_MODEL, Dispatch, EngineSpec
 from plas.protocol.segments import find_context_overflow
 from plas.protocol.settings import Limits
 from plas.scheduler.pools.variants import RESTART_TIMEOUT_S, PoolVariants
@@ -174,17 +173,17 @@ class PoolEngines:
             for engine in self.usable
         )
 
-    def build_server_sampling(self, call: OpenCall, spec: EngineSpec) -> Sampling:
-        """Make a shorter server report an overflow, and neither cut the prompt nor `max_tokens`.
+    def require_overflow_report(self, call: OpenCall, spec: EngineSpec, dispatch: Dispatch) -> None:
+        """Make a shorter server report an overflow, and cut neither the prompt nor the output.
 
         The estimate of the prompt can be too low, and the call then moves to a longer context.
         """
-        sampling = call.record.sampling
         longest_tokens = self._get_recent_context_tokens(call.record.variant)
         if call.overflowed_engines or get_context_length(spec) >= longest_tokens:
-            return sampling
-        is_exact = sampling.has_exact_max_tokens or may_truncate_output(call, spec, longest_tokens)
-        return replace(sampling, has_exact_max_tokens=is_exact, truncates_prompt=False)
+            return
+        dispatch.longest_context_tokens = longest_tokens
+        dispatch.sampling = replace(dispatch.sampling, truncates_prompt=False)
+        dispatch.sampling.has_exact_max_tokens |= may_truncate_output(call, spec, longest_tokens)
 
     def find_certain_overflow(self, estimated_tokens: int, can_truncate: bool) -> str | None:
         """Return an error message if no server can hold the prompt, however it counts tokens."""
