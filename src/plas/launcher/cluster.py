@@ -29,7 +29,6 @@ from plas.launcher.readiness import (
     count_expected_engines,
     count_ranks_per_server,
     fetch_models,
-    has_calls_of_other_models,
     has_configured_models,
     have_all_servers_enrolled,
     have_replacements_started,
@@ -43,6 +42,7 @@ from plas.launcher.reload_status import (
     read_size_request,
 )
 from plas.launcher.retired_stores import delete_stores, record_store_urls
+from plas.launcher.retirement import RetiredHosts
 from plas.launcher.server_models import ServerModels
 from plas.launcher.supervisor import Supervisor
 from plas.launcher.topology import LOOPBACK, ClusterPlan, Topology, get_connect_host
@@ -135,6 +135,7 @@ class Launcher:
         self._should_stop = should_stop
         self._data_dir = cluster.topology.data_dir
         self._last_size_request: SizeRequest | None = None
+        self._retired_hosts = RetiredHosts(self._create_client)
         self._adopt_cluster(cluster, None)
         self._supervisor = Supervisor(self._data_dir, self._plan.url, lock_fd)
 
@@ -160,21 +161,10 @@ class Launcher:
                         warned_at = time.monotonic()
                         logger.warning("waiting for %s; see %s/logs", awaited_event, self._data_dir)
                 self._supervisor.restart_dead_children()
-                if not self._needs_removed_engines():
-                    self._supervisor.drain_removed_children()
+                self._supervisor.drain_removed_children(self._retired_hosts.select_needed_hosts)
                 time.sleep(POLL_INTERVAL_S)
         finally:
             self._supervisor.stop_children()
-
-    def _needs_removed_engines(self) -> bool:
-        """The engine hosts of a retired model run until its admitted calls have ended."""
-        if not (
-            self._cluster.identity.retired_models and self._supervisor.has_unsignalled_children()
-        ):
-            return False
-        with self._create_client() as client:
-            served_names = self._cluster.identity.served_models
-            return has_calls_of_other_models(client, self._plan.url, served_names)
 
     def _run_with_stores(self, plan: ClusterPlan, steps: Iterator[str]) -> bool:
         """Start only the stores, which no scheduler serves yet. Return false at a stop."""
@@ -235,6 +225,7 @@ class Launcher:
         self._written_at = time.monotonic()
         self._settings, self._plan, self._config = cluster.settings, plan, config
         self._cluster = cluster
+        self._retired_hosts.apply_plan(plan, cluster.identity.retired_models)
 
     def _create_client(self) -> httpx.Client:
         auth, tls = self._config.auth, self._config.tls

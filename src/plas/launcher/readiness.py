@@ -44,16 +44,6 @@ def fetch_models(client: httpx.Client, url: str) -> list[dict[str, Any]]:
         return []
 
 
-def has_calls_of_other_models(client: httpx.Client, url: str, served_names: list[str]) -> bool:
-    """Return whether a model outside `served_names` has open calls, or false without an answer."""
-    try:
-        models = fetch_cluster_status(client, url)["models"]
-    except httpx.HTTPError:
-        return False
-    others = (model for model in models if served_names and model["name"] not in served_names)
-    return any(model["running_call_count"] or model["waiting_call_count"] for model in others)
-
-
 def has_configured_models(client: httpx.Client, url: str, config: ClusterConfig) -> bool:
     """A shard admits no call of a gateway that has a later table, so only gateways are asked."""
     models = msgspec.convert(

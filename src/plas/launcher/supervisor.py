@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -68,6 +69,8 @@ class Supervisor:
         self._lock_fd = lock_fd
         self._children: list[Child] = []
         self._removed_children: list[Child] = []
+        self._needed_children: list[Child] = []
+        """The removed children that are still restarted."""
         self._is_process_list_stale = True
 
     def start_children(self, specs: list[ProcessSpec]) -> None:
@@ -106,16 +109,20 @@ class Supervisor:
                 errors[child.spec.name] = status.error
         return errors
 
-    def has_unsignalled_children(self) -> bool:
-        """Return whether `drain_removed_children` has yet to start the stop of a process."""
-        return any(child.kill_at is None for child in self._removed_children)
+    def drain_removed_children(self, select_needed: Callable[[list[str]], set[str]]) -> None:
+        """Advance the graceful stop of the processes that `start_children` has removed.
 
-    def drain_removed_children(self) -> None:
-        """Advance the graceful stop of the processes that `start_children` has removed."""
-        children = [child for child in self._removed_children if child.process.poll() is None]
+        `select_needed` gets the names of those without a SIGTERM, and returns the ones to keep.
+        """
+        removed = self._removed_children
+        needed_names = select_needed([c.spec.name for c in removed if c.kill_at is None])
+        self._needed_children = [child for child in removed if child.spec.name in needed_names]
+        children = [c for c in removed if c.spec.name in needed_names or c.process.poll() is None]
         self._removed_children = children
         first_stage = min((DRAIN_ORDER[child.spec.role] for child in children), default=0)
         for child in children:
+            if child.spec.name in needed_names:
+                continue
             if child.kill_at is None and DRAIN_ORDER[child.spec.role] == first_stage:
                 child.kill_at = time.monotonic() + DRAIN_TIMEOUT_S
                 child.process.terminate()
@@ -137,7 +144,7 @@ class Supervisor:
     def restart_dead_children(self) -> None:
         """Restart the processes that have exited, and forward all processes' new warnings."""
         now = time.monotonic()
-        for child in self._children:
+        for child in (*self._children, *self._needed_children):
             exit_code = child.process.poll()
             child.log.forward_new_problems()
             if exit_code is None:
@@ -172,6 +179,7 @@ class Supervisor:
                 process.kill()
                 process.wait()
         self._children.clear()
+        self._needed_children.clear()
         self._is_process_list_stale = True
         self._write_process_list()
 
