@@ -8,9 +8,10 @@ the vendor's code and wording in an error event, where the server would have ans
 **Cause.** Status 200 has been sent by then, to keep the client's timeout from ending the wait. Only the server's
 tokenizer knows the prompt's size.
 
-**Why it remains a limit.** The gateway would have to count each waiting prompt before it starts the stream. It keeps the whole
+**Why it remains open.** The gateway would have to count each waiting prompt before it starts the stream. It keeps the whole
 text only of chat and Messages calls without an ID, does not know which server will run the call, and would load the
 servers just when they are overloaded. This was not tried.
 
-**Test.** `test_overflow_after_the_start_of_a_stream_is_an_event` in tests/gateway/test_delivery.py. See also
+**Test.** `test_overflow_after_the_start_of_a_stream_is_an_event` in tests/gateway/test_delivery.py, and the expected failure in
+tests/known_issues/test_late_overflow.py. See also
 [suspicion.md](../suspicion.md).
