@@ -7,6 +7,7 @@ from plas.admin.backup.sets import check_backup_set
 from plas.admin.recovery_plan import Loss
 from plas.admin.resize_connection import resize_fleet
 from plas.deploy.data_directory import CellSize
+from plas.gateway.stalled_resize import STALL_TIMEOUT_S
 from plas.runtime.config import ConfigError
 from plas.scheduler.shard import Shard
 from tests.fault_simulation.test_recovery import STATEFUL_ROLES, expect_results, select_results
@@ -86,7 +87,10 @@ def test_recovery_names_the_loss_before_finalization(start_fleet, monkeypatch):
         fleet.recover(Loss.RESTORE)
 
 
-def test_stale_copy_does_not_replace_the_program_of_an_intact_source(start_fleet, monkeypatch):
+@pytest.mark.parametrize("is_stalled", [False, True])
+def test_stale_copy_does_not_replace_the_program_of_an_intact_source(
+    start_fleet, monkeypatch, is_stalled
+):
     monkeypatch.setattr(Shard, "purge_stale_programs", lambda _: None)  # As if it were slow.
     fleet = start_fleet(1, SeparateRolesFleet)
     fleet.run_calls()
@@ -97,5 +101,6 @@ def test_stale_copy_does_not_replace_the_program_of_an_intact_source(start_fleet
     interrupt_resize(fleet, [0, 0, 1], "_finish_resize")
     restore_cells(fleet, [backup_path])
     fleet.recover()
+    fleet.simulation.run_for(3 * STALL_TIMEOUT_S * is_stalled)  # Gateways then move the programs.
     fleet.run_command(resize_fleet(fleet.config))
     expect_results(fleet, results, "c1")
