@@ -56,3 +56,25 @@ def test_error_event_is_an_answer_of_the_server_unlike_a_reset(server, error, ex
     server.answer_request(0, error)
     [result] = (report for report in server.engine.reports if isinstance(report, Finished))
     assert (result.outcome, result.error_status) == ("errored", expected)
+
+
+@pytest.mark.parametrize(
+    ("kind", "delay_s", "discarded_count", "expected"),
+    [
+        ("generic", 0, 0, "aborted"),
+        ("generic", 5, 0, "interrupted"),
+        ("sglang", 5, 0, "aborted"),
+        ("generic", 0, MAX_ABORTED_REQUEST_COUNT, "interrupted"),
+        ("sglang", 5, MAX_ABORTED_REQUEST_COUNT, "interrupted"),
+    ],
+)
+def test_proxy_that_lists_its_own_models_does_not_hide_crashes(
+    kind, delay_s, discarded_count, expected
+):
+    with closing(VirtualServer(kind)) as server:
+        server.dispatch_call(0, discarded_count=discarded_count)
+        server.run_for(delay_s)
+        server.canary_behavior = UNAVAILABLE
+        server.answer_request(0, UNAVAILABLE)
+        server.run_for(10)
+        assert server.get_outcomes() == {0: expected}

@@ -12,6 +12,7 @@ from plas.scheduler.state.retries import (
     ISOLATION_LOSS_COUNT,
     MAX_ERROR_COUNT,
     MAX_LOSS_COUNT,
+    MAX_RETRY_DELAY_S,
     MIN_ERROR_COUNT,
     MIN_REJECTION_COUNT,
     OUTAGE_CALL_COUNT,
@@ -242,3 +243,47 @@ def test_cancelled_call_does_not_prolong_the_errors_of_later_ones(harness):
     run_with_errors(harness, 30, lambda *_: True)
     call = harness.get_call("c0")
     assert (call.status, call.attempt_count) == ("failed", MIN_ERROR_COUNT)
+
+
+@pytest.mark.parametrize(("call_count", "outage_s"), [(2, 85), (OUTAGE_CALL_COUNT, 240)])
+def test_completions_of_earlier_requests_do_not_hide_an_outage(harness, call_count, outage_s):
+    for index in range(120):
+        harness.program_id = f"earlier{index}"
+        harness.submit("c0")
+    earlier_dispatches = harness.host.take_commands(Dispatch)
+    harness.advance(1, harness.host)
+    program_ids = [f"p{index}" for index in range(call_count)]
+    for harness.program_id in program_ids:
+        harness.submit("c0")
+    for elapsed_s in range(outage_s):
+        for item in harness.host.take_commands(Dispatch):
+            harness.host.report(build_finished(item, "errored", error_status=500))
+            if earlier_dispatches:
+                finished = build_finished(earlier_dispatches.pop())
+                finished.engine_s = elapsed_s + 1
+                harness.host.report(finished)
+        harness.advance(1, harness.host)
+    run_with_errors(harness, 40, lambda *_: False)
+    assert {harness.get_call("c0").status for harness.program_id in program_ids} == {"completed"}
+
+
+def test_many_calls_get_their_own_errors_after_the_timeout_if_later_requests_complete(harness):
+    program_ids = [f"fatal{index}" for index in range(OUTAGE_CALL_COUNT)]
+    for harness.program_id in program_ids:
+        harness.submit("c0")
+    for index in range(80):
+        harness.program_id = f"other{index}"
+        harness.submit("c0")
+        run_with_errors(harness, 2, lambda item, _: item.program_id in program_ids)
+    assert {harness.get_call("c0").status for harness.program_id in program_ids} == {"failed"}
+
+
+def test_call_returns_to_no_server_that_has_failed_it_while_others_are_untried(harness):
+    for _ in range(MIN_ERROR_COUNT - 1):
+        harness.add_host()
+    harness.submit("c0")
+    peers = []
+    for _ in range(MIN_ERROR_COUNT):
+        peers += harness.complete_all(outcome="errored", error_status=500)
+        harness.advance(MAX_RETRY_DELAY_S, *harness.hosts.values())
+    assert sorted(peers) == sorted(harness.hosts)

@@ -64,7 +64,10 @@ from plas.runtime.config import ClusterConfig
 BUSY_RETRY_INTERVAL_S = 0.5
 MAX_BUSY_RETRY_COUNT = 2
 MAX_ABORTED_REQUEST_COUNT = 32
-"""Beyond this many discarded requests of a call, a server's abort counts as an error."""
+"""Beyond this many discarded requests of a call, a server's abort counts as an error, and a 503
+before a failed canary as a crash."""
+MAX_REFUSAL_DELAY_S = 1.0
+"""Wall seconds after which a generic server's 503 shows that it had accepted the request."""
 PAUSE_WINDOW_S = 2.0
 """Wall seconds after a server's abort in which its 503 shows a pause, and not that it is full."""
 SALT_TEST_RETRY_INTERVAL_S = 5.0
@@ -265,7 +268,7 @@ class Enrolment:
         return empty_prompt, (await self._host.fetch_prompt(dispatch)).parts
 
     async def _resolve_variant(self, dispatch: Dispatch) -> None:
-        """Set `dispatch.variant` if the shard has not known it. Raises `ProbeRejectedError`."""
+        """Set `dispatch.variant` if the shard has not known it. Raises `ServerError`."""
         if dispatch.variant or (name := dispatch.model_name) in ("", self._info.model):
             return
         is_known = self._model.is_variant(self._info, name)
@@ -281,6 +284,9 @@ class Enrolment:
             await self._resolve_variant(dispatch)
         except ProbeRejectedError as error:
             self._end_attempt(attempt_id, "failed", f"the server rejected the model: {error}", 400)
+            return
+        except ServerError as error:
+            self._end_attempt(attempt_id, "errored", f"{SERVER_FAILURE_PREFIX}{error}")
             return
         if self._reject_unlisted_variant(dispatch):
             return
@@ -312,7 +318,7 @@ class Enrolment:
             self._end_operation(attempt_id, answer)
 
     async def _send_request(self, dispatch: Dispatch, request: Request) -> None:
-        attempt_id = dispatch.attempt_id
+        attempt_id, sent_at = dispatch.attempt_id, self._host.clock.get_time()
         try:
             answered_at = await self._stream_completion(dispatch, request)
         except InvalidPromptError as error:
@@ -339,7 +345,7 @@ class Enrolment:
                 ):
                     self._end_attempt(attempt_id, "failed", TOKEN_DATA_OVERFLOW_CAUSE, 400)
                 elif not self._reject_unlisted_variant(dispatch):
-                    await self._handle_error(dispatch, error)
+                    await self._handle_error(dispatch, error, sent_at)
         else:
             await self._complete_request(dispatch, request, answered_at)
 
@@ -493,13 +499,13 @@ class Enrolment:
         self.engine.set_refused(attempt_id, is_alive)
         return is_alive
 
-    async def _handle_error(self, dispatch: Dispatch, error: ServerError) -> None:
+    async def _handle_error(self, dispatch: Dispatch, error: ServerError, sent_at: float) -> None:
         attempt_id = dispatch.attempt_id
         is_abort = isinstance(error, RequestAbortedError)
         if is_abort:
             self._aborted_at = self._host.clock.get_time()
-        is_abort &= dispatch.discarded_count < MAX_ABORTED_REQUEST_COUNT
-        if is_abort and await self._is_alive(attempt_id):
+        can_be_refusal = dispatch.discarded_count < MAX_ABORTED_REQUEST_COUNT
+        if is_abort and can_be_refusal and await self._is_alive(attempt_id):
             self._end_attempt(attempt_id, "aborted", f"{SERVER_FAILURE_PREFIX}{error}")
             return
         if error.is_invalid_request():
@@ -526,7 +532,10 @@ class Enrolment:
         # A request that a full server has rejected waits for a slot, and is no sign of a fault.
         if not (can_retry and (error.retry_after_s or (is_full and requests.by_attempt))):
             if is_rejection and not error.retry_after_s:
-                has_run = not await self._is_alive(attempt_id)
+                # A proxy can list models from its configuration, also after its server's crash.
+                if self._info.kind == "generic" and error.status == 503 and not is_paused:
+                    can_be_refusal &= now - sent_at < MAX_REFUSAL_DELAY_S * requests.time_scale
+                has_run = not (can_be_refusal and await self._is_alive(attempt_id))
             is_healthy = bool(error.retry_after_s) or await self._breaker.check_health()
             if not (can_retry and is_healthy):
                 outcome: Outcome = "errored" if is_healthy else "interrupted"

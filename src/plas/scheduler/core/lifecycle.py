@@ -54,6 +54,7 @@ from plas.scheduler.state.streams import count_previewed_tokens
 from plas.scheduler.state.trace_records import build_call_trace
 
 MAX_AVOIDED_ENGINES = 4
+"""A call with more errors avoids one engine for each, because failing servers look idle."""
 
 
 class Lifecycle:
@@ -221,7 +222,8 @@ class Lifecycle:
             self.start_calls(self._terminate_call(call, "failed", error, now, error_status), now)
             return
         if engine is not None and report.finish_reason != WAIT_TIMEOUT_CAUSE:
-            call.avoided_engines = (*call.avoided_engines, engine.spec.name)[-MAX_AVOIDED_ENGINES:]
+            avoided_count = max(MAX_AVOIDED_ENGINES, call.error_count)
+            call.avoided_engines = (*call.avoided_engines, engine.spec.name)[-avoided_count:]
         pool.runnable_calls.enqueue_call(call, now)
 
     def _require_larger_context(

@@ -17,11 +17,11 @@ MAX_RETRY_DELAY_S = 30.0
 UNANSWERED_STATUSES = (None, 502, 504)
 AMBIGUOUS_ERROR_TIMEOUT_S = 90.0
 """A reset, a timeout or a proxy's error must also recur for this long, as must an error while other
-calls fail too and none completes."""
+calls fail too."""
 RETRY_ERROR_WINDOW_S = 5.0
 """A call counts as failing until this long after its retry is due."""
 OUTAGE_CALL_COUNT = 8
-"""If this many calls fail and none completes, the fleet is the cause."""
+"""If this many calls fail and no later request completes, the fleet is the cause."""
 MIN_REJECTION_COUNT = 5
 REJECTION_TIMEOUT_S = 90.0
 """A call fails once servers that accept other requests have answered it with 429 or 503 this many
@@ -42,16 +42,19 @@ class PoolOutcomes(msgspec.Struct):
     """What the other calls of a model show about the cause of one call's failures."""
 
     retry_times: dict[tuple[str, str], float] = {}
-    """By the program's key and the ID of each call with an error since the latest completion."""
+    """By the program's key and the ID of each call that is failing."""
+    completed_started_at: float = 0.0
+    """The latest start of a completed attempt. A fault can spare earlier requests."""
     rejection_recovered_at: float = 0.0
     error_recovered_at: float = 0.0
     """When a call has last completed after a 429 or 503, and after another error."""
 
     def record_completion(self, call: OpenCall, report: Finished, now: float) -> None:
-        self.retry_times.clear()
+        self.completed_started_at = max(self.completed_started_at, now - report.engine_s)
         if report.was_rejected or call.rejection_count:
             self.rejection_recovered_at = now
         if call.error_count:
+            self.retry_times.pop((call.program.key, call.record.call_id), None)
             self.error_recovered_at = now
 
     def count_failing_calls(self, now: float) -> int:
@@ -107,7 +110,9 @@ def _record_error(call: OpenCall, status: int | None, pool: PoolOutcomes, now: f
     """Set `call.retry_at`, and return whether the fleet can still be the cause of the errors."""
     pool.retry_times[key := (call.program.key, call.record.call_id)] = now
     failing_call_count = pool.count_failing_calls(now)
-    is_outage = failing_call_count >= OUTAGE_CALL_COUNT
+    failing_since = max(call.first_errored_at, now - MAX_RETRY_DELAY_S)
+    has_later_completion = pool.completed_started_at > failing_since
+    is_outage = failing_call_count >= OUTAGE_CALL_COUNT and not has_later_completion
     if not call.error_count or is_outage or pool.error_recovered_at > call.first_errored_at:
         call.repeated_error_count, call.first_errored_at = 0, now
     call.error_count += 1
