@@ -9,8 +9,8 @@ the program. A gateway's caches kept translated tools until later lists replaced
 
 **Fix.** Only an open call, or a completed one that retains its prompt, keeps its ancestors. A deletion erases the prompts of all others in
 its program, which can be copies, and keeps their results. The last call that was open at the deletion repeats that scan. A further one
-follows only while open calls keep deleted text; a first version scanned for as long as any calls overlapped. A deletion reaches
-only one gateway, so the caches are emptied every 30 s.
+follows only while open calls keep a prompt that is otherwise erased. A first version scanned for as long as any calls overlapped, and a
+second missed a cancelled copy that a later follow-up kept. A deletion reaches only one gateway, so the caches are emptied every 30 s.
 
 **Cost.** One translation per list of tools, gateway and 30 s. After a deletion, a chat call of the same program sends its whole prompt once.
 

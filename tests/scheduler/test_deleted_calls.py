@@ -233,3 +233,15 @@ def test_deleted_text_is_erased_after_a_chain_of_open_follow_ups_has_failed(buil
     harness.complete_all(outcome="failed")
     harness.advance(PURGE_DURATION_S, harness.host)
     assert not harness.is_stored(b"private input")
+
+
+def test_copy_of_deleted_text_is_erased_after_its_later_follow_up_has_ended(build_harness):
+    harness = build_harness(log_limits=LogLimits(retained_s=30))
+    harness.submit("c0", content=b"private input")
+    harness.complete_all()
+    harness.submit("copy", content=b"private input")
+    delete_call(harness, "c0")
+    harness.submit("c2", parent="copy")
+    harness.send(calls.CancelCall, "copy")
+    harness.advance(PURGE_DURATION_S, harness.host)
+    assert not harness.is_stored(b"private input")

@@ -27,7 +27,7 @@ def erase_summaries(program: Program, is_deletion: bool) -> list[CallSummary]:
             stored_ids.add(summary.parent)
         elif summary.call_id in needed_ids:
             needed_ids.add(summary.parent)
-            awaits_open_calls |= is_deleted
+            awaits_open_calls = True  # An undeleted call can have a copy of deleted text.
         elif is_deleted and (remainder := _remove_result(_remove_prompt(summary))) != summary:
             erased.append(summary)
             _replace_summary(program, remainder)
