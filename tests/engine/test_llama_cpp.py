@@ -196,9 +196,11 @@ def test_completed_output_at_the_end_of_a_prompt_is_not_repeated(server, start_c
     parent = create_response(input=[question], max_output_tokens=12)
     [message] = parent["output"]
     parent_text = message["content"][0]["text"]
+    tools_item = {"type": "additional_tools", "role": "developer", "tools": []}
     for fields in (
         {"input": [question, message | {"status": "completed"}]},
         {"input": [], "previous_response_id": parent["id"]},
+        {"input": [question, message | {"status": "completed"}, tools_item]},
     ):
         assert parent_text not in create_response(**fields)["output"][0]["content"][0]["text"]
     with Client(cluster.url) as client:

@@ -105,7 +105,11 @@ def decode_request(
     if last_item is not None and last_item.is_unfinished_message():
         call.parameters.continue_final_message = True  # As in vLLM's own route.
     call.starts_new_turn = (
-        last_item is None or last_item.type == "item_reference" or item_format.is_output(last_item)
+        last_item is None
+        or item_format.is_output(last_item)
+        # A reference is an output. The others can add no message after an earlier output.
+        or last_item.type in ("item_reference", "additional_tools")
+        or last_item.role in ("system", "developer")
     )
     response_id.has_input_tools = bool(input_tools) and has_other_tools(input_tools, listed_tools)
     references.check_complete()
