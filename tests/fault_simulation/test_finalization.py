@@ -11,6 +11,7 @@ from plas.gateway.compatible.programs import canonicalize_opening, derive_root
 from plas.protocol.call_keys import CANONICAL_KEY_VERSION
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.test_cell_outage import (
+    CONTROL_ROLES,
     RETRY_HEADERS,
     get_cell,
     list_ledger_calls,
@@ -83,3 +84,11 @@ def test_repeat_does_not_wait_for_the_cell_of_its_former_root(fleet):
     first = send_request(fleet, request)
     start_outage(fleet)
     assert send_request(fleet, request).body == first.body
+
+
+def test_call_without_an_id_stops_waiting_for_a_cell_that_fails_during_its_probe(fleet):
+    finalize_fleet(fleet)
+    for spec in fleet.list_specs(1, CONTROL_ROLES):
+        fleet.processes[spec.name].pause(60)
+    response = send_request(fleet, build_request(), timeout_s=15)
+    assert get_cell(response.headers["x-program-id"]) == 0

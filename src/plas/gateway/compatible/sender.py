@@ -20,8 +20,8 @@ from plas.gateway.compatible.requests import (
 )
 from plas.gateway.compatible.volatility import RetainedBody, can_keep_body
 from plas.gateway.context import Gateway
-from plas.gateway.fallback_roots import derive_fallback_roots
-from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.fallback_roots import OUTAGE_TIMEOUT_S, Location, derive_fallback_roots
+from plas.gateway.http.exchange import Exchange, HttpError, convert_exception
 from plas.gateway.identifiers import (
     CALL_ID_HEADERS,
     PROGRAM_ID_HEADERS,
@@ -44,11 +44,15 @@ from plas.protocol.call_keys import (
 from plas.protocol.calls import GetCall, Submit, Wait
 from plas.protocol.routing import SUCCESSOR_SEPARATOR
 
+OUTAGE_CHECK_INTERVAL_S = 0.5
+
 
 class CompletionSender(CallSender):
     identity: RequestIdentity
     """`set_identity` sets this and the next attribute."""
     is_inferred: bool
+    optional_location: Location | None = None
+    """While set, a request gets `program_not_found` if this shard is out before it has answered."""
 
     def __init__(self, gateway: Gateway, exchange: Exchange, api: Api) -> None:
         tenant, headers = gateway.authenticator.get_tenant(exchange), exchange.headers
@@ -228,6 +232,22 @@ class CompletionSender(CallSender):
         cell = owners.locate(request)
         owners.start(operation, cell, request, inf, len(self.body), on_error, session_hash)
         self.exchange.on_disconnect = operation.handle_disconnect
+        if self.optional_location is not None:
+            self._check_outage(operation, self.optional_location)
+
+    def _check_outage(self, operation: Completion, location: Location) -> None:
+        """Repeat until the shard of `location` has answered `operation`, or is out."""
+        if operation.resubmit is None or operation not in operation.queue.operations:
+            return
+        if not location.is_lost_for(OUTAGE_TIMEOUT_S):
+            check_again = partial(self._check_outage, operation, location)
+            self.gateway.timers.add(check_again, OUTAGE_CHECK_INTERVAL_S)
+        elif resume := operation.resubmit(calls.Error(0, "program_not_found", "")):
+            self.gateway.owners.cancel(operation)
+            try:
+                resume()
+            except Exception as error:
+                operation.handle_error(convert_exception(error, "Submit"))
 
 
 def _encode_whole_prompt(prompts: PromptEncoder, decode: RequestDecoder, body: bytes) -> bytes:

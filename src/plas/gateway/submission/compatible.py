@@ -138,7 +138,9 @@ class Submission(CompletionSender):
             yield partial(self.start_task, partial(wait_while, location.is_failing_over))
         if location.is_available():  # A cell that is out stalls no call without an ID elsewhere.
             probe = replace(submit, program_id=program_id, alias=b"", root_version=0)
+            self.optional_location = location
             yield from self._probe(request, probe, requires_base=False)
+            self.optional_location = None
 
     def _has_former_keys(self) -> bool:
         """Return whether the fleet can have calls with other keys than those of this request."""
