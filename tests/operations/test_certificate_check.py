@@ -32,6 +32,7 @@ def test_reload_applies_only_a_usable_certificate(
     config, loop, apply_config = ClusterConfig([CellSettings()], tls=tls), Mock(), Mock()
     loop.create_task.side_effect = lambda coroutine: coroutine.close()
     monkeypatch.setattr(asyncio, "get_running_loop", lambda: loop)
+    monkeypatch.setattr(asyncio, "create_task", loop.create_task)
     start_reloading(config, None, lambda: config, apply_config, [own_host])
     if own_host is None:  # A gateway's clients can trust another authority.
         authority = trustme.CA()
