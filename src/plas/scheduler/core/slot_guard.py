@@ -47,9 +47,11 @@ class SlotGuard:
 
     def has_only_copy(self, key: str) -> bool:
         """Return whether the shard owns `key`, and knows that no other shard still has it."""
-        slot_map = self.slot_maps.current
-        owner, *sources = slot_map.list_key_holders(key)
-        return owner == self.address and all(self._is_absent(source, key) for source in sources)
+        is_shared = self.is_moving(key) and not all(
+            self._is_absent(source, key)
+            for source in self.slot_maps.current.list_key_holders(key)[1:]
+        )
+        return self.owns_slot(key) and not is_shared
 
     def may_admit(self, key: str, request: Submit) -> bool:
         """Return false if the call ID of `request` belongs to the shard to which `key` is moving.
