@@ -24,6 +24,10 @@ a request that still waits then is another client's. After 1 s without an answer
 is logged, and fences the first request. A committed result waits for a probe too, so one whose gateway has stopped is known to be
 unreceived. Skipping the probe for a gateway that was heard in the last t ms would widen the window below by t, so none is skipped.
 
+At first, a pause of 2.5 s also gave a stream that its client had read for 4 s to another client's retry. No SDK retries a started
+stream, so one probe per gateway and tick now follows the first outputs, and its answer exempts those streams. A stream that has only
+had keep-alives, or that ends during the pause, can still be claimed.
+
 With probes alone, cuts of a zone still repeated 2 calls in 4 cuts. The gateway had returned, but the close of its client had been
 lost in the cut. The SDKs state their timeouts, so a gateway now ends an unstreamed request 1 s after that.
 Then 1 call of 4,802 ran twice in 8 cuts: a stream, whose client had left during the cut of its gateway.

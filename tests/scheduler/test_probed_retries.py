@@ -5,7 +5,7 @@ import random
 import pytest
 
 from plas.protocol import calls
-from plas.protocol.engines import Dispatch
+from plas.protocol.engines import Dispatch, Progress
 from plas.protocol.moves import Redirect
 from tests.scheduler import shard_harness
 from tests.scheduler.test_retries import submit
@@ -82,6 +82,22 @@ def test_one_retry_takes_the_call_of_a_gateway_that_does_not_answer(harness, gat
     gateways.answer_probes(FIRST_PEER)
     assert [type(reply) for reply in first] == [calls.Admitted, Redirect]
     assert resend(harness, "first")[0].code == "call_claimed"
+
+
+@pytest.mark.parametrize("has_answered", [False, True])
+def test_retry_takes_no_stream_that_its_gateway_has_started(harness, gateways, has_answered):
+    gateways.select_peer(FIRST_PEER)
+    first = harness.submit("first", retry_key=b"body", is_inferred=True, wait=calls.Wait.STREAM)
+    [dispatch] = harness.host.take_commands(Dispatch)
+    harness.host.report(Progress(0, dispatch.attempt_id, 10, 10, 1, 0, "seen"))
+    gateways.advance(1)
+    if has_answered:
+        gateways.answer_probes(FIRST_PEER)
+    gateways.advance(1)
+    retry = gateways.submit(SECOND_PEER, "retry", is_retry=True)
+    gateways.advance(6)
+    assert get_call_id(retry[0]) == ("retry" if has_answered else "first")
+    assert (type(first[-1]) is Redirect) != has_answered
 
 
 @pytest.mark.parametrize("has_answered", [False, True])

@@ -177,7 +177,7 @@ class Shard:
             forget_if_unused=lambda program: self.programs.forget_if_unused(program),
             is_takeover=self.epoch > 1,
         )
-        self.waiters = Waiters(commits, abandoned)
+        self.waiters = Waiters(commits, abandoned, self.probes)
         self._held_retries = HeldRetries(abandoned, self.waiters, self.probes)
         self.prompt_cache = prompt_cache = PromptCache(self.limits.prompt_cache_bytes)
         self.volatile_prompts = VolatilePrompts(commits, prompt_cache, abandoned)

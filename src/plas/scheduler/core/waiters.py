@@ -24,6 +24,7 @@ from plas.scheduler.state.abandoned import AbandonedCalls, Abandonment
 from plas.scheduler.state.commits import CommitQueue
 from plas.scheduler.state.entities import OpenCall, Program, Waiter
 from plas.scheduler.state.history import measure_result
+from plas.scheduler.state.probes import PeerProbes
 from plas.scheduler.state.records import get_client_id
 from plas.scheduler.state.request_index import RequestIndex, RetryKey
 
@@ -34,13 +35,16 @@ MAX_IMMEDIATE_REPLIES = 16
 
 
 class Waiters:
-    def __init__(self, commits: CommitQueue, abandoned: AbandonedCalls) -> None:
+    def __init__(self, commits: CommitQueue, abandoned: AbandonedCalls, probes: PeerProbes) -> None:
         self.silent_peers: Container[int] = ()
         """The driver sets this to the peers whose ping is late."""
         self.requests = RequestIndex()
-        """The waiters of calls without a client's ID."""
+        """The waiters of calls without a client's ID, except streams that a gateway has started."""
         self._commits = commits
         self._abandoned = abandoned
+        self._probes = probes
+        self._starting_streams: dict[Waiter, int | None] = {}
+        """Those of `requests` with a preview, each with the number of the probe that follows it."""
         self._by_peer: dict[int, dict[int, Waiter]] = {}
         """The waiters of calls and results, by peer and request ID."""
         self._new_polls: list[OpenCall] = []
@@ -71,7 +75,7 @@ class Waiters:
         waiter.target = call
         self._register(waiter)
         call.waiters[waiter] = None
-        if record.retry_key:
+        if record.retry_key and waiter.previewed_id is None:
             retry_key = call.program.tenant, record.retry_key
             self.requests.add_request(waiter.peer, request_id, retry_key)
         if waiter.wait == Wait.STREAM and len(call.streams) < MAX_STREAMS_PER_CALL:
@@ -97,6 +101,7 @@ class Waiters:
         for call in self._overdue_polls:
             self.answer_polls(call, now)
         self._overdue_polls, self._new_polls = self._new_polls, []
+        self._confirm_stream_starts()
 
     def add_result_waiter(self, program: Program, waiter: Waiter, after_sequence: int) -> None:
         """Wait for the result after `after_sequence`, which `program` must not have yet."""
@@ -201,6 +206,18 @@ class Waiters:
         cause = Abandonment.GATEWAY_SILENT if is_silent else Abandonment.GATEWAY_LOST
         return [self._abandon(waiter, cause) for waiter in waiters]
 
+    def _confirm_stream_starts(self) -> None:
+        """An SDK never retries a started stream, so a retry beside one is another client's."""
+        for waiter, number in list(self._starting_streams.items()):
+            if self._by_peer.get(waiter.peer, {}).get(waiter.request_id) is not waiter:
+                del self._starting_streams[waiter]
+            elif number is None:
+                if waiter.commit_number <= self._commits.completed_number:
+                    self._starting_streams[waiter] = self._probes.request_probe(waiter.peer)
+            elif self._probes.is_answered(waiter.peer, number):
+                del self._starting_streams[waiter]
+                self.requests.discard_request(waiter.peer, waiter.request_id)
+
     def _redirect_waiters(self, waiters: Iterable[Waiter]) -> None:
         """Make silent gateways ask again, and keep their calls for retries in case they fail."""
         for waiter in self._unregister(waiters):
@@ -246,6 +263,8 @@ class Waiters:
         return target.program
 
     def _send_delta(self, call: OpenCall, waiter: Waiter, delta: OutputDelta) -> None:
+        if waiter.previewed_id is None and call.record.retry_key and self._probes.is_enabled:
+            self._starting_streams.setdefault(waiter)
         reply = TextDelta(
             waiter.request_id,
             delta.offset,
