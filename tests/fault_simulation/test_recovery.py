@@ -229,7 +229,8 @@ def test_restore_during_a_resize_keeps_what_the_intact_cell_has(start_fleet, is_
     fleet.restore(restored_cell, backup_path)
     fleet.start()
     if is_target_restored:
-        with pytest.raises(ConfigError, match="cell 0 lacks its part of 50% of the slots"):
+        finding = "cell 0 lacks its part of 50% of the slots, .*; those programs are lost"
+        with pytest.raises(ConfigError, match=finding):
             fleet.recover(Loss.RESTORE)
     fleet.recover()
     fleet.send_requests("POST", "/calls/c0/cancel", ["a", "b", "c", "d"])

@@ -93,7 +93,7 @@ def plan_recovery(config: ClusterConfig, evidence: Evidence, now_ms: int) -> Rec
         plan.findings.append((Loss.ANY, f"{text}; their programs are lost"))
     for cell, count in fit.cancelled_counts.items():
         text = f"cell {cell} lacks its part of {_format_share(count, base)}, which were moving"
-        plan.findings.append((Loss.ANY, f"{text}; the programs that no store has are lost"))
+        plan.findings.append((Loss.ANY, f"{text}; those programs are lost unless a store has them"))
     for cell, count in fit.split_counts.items():
         text = (
             f"cell {cell} has programs in {_format_share(count, base)} that a later move cannot "
