@@ -241,6 +241,24 @@ def test_results_in_the_slots_of_a_missed_cell_are_named_and_can_be_kept(start_f
     expect_results(fleet, new_results, "new")
 
 
+def test_missed_cell_is_given_up_while_the_other_cells_serve(start_fleet):
+    fleet = start_fleet()
+    recover_with_stale_file(fleet, None)
+    fleet.start(0)
+    fleet.gateway_cell = 0
+    new_results = fleet.expect_new_results()
+    fleet.start(1, ["store"])
+    lines, options = [], RecoveryOptions(Loss.ANY, [1])
+    for _ in range(2):
+        fleet.run_command(recover_fleet(fleet.config, fleet.config_path, options, lines.append))
+    assert lines == ["cell 1 is given up", "cell 0 gets 1 shards with 100% of the slots"]
+    fleet.start(1, ["scheduler"])
+    with pytest.raises(StorePermanentError, match="has given up cell 1"):
+        fleet.simulation.run_for(20)
+    run_until_cells_have_stopped(fleet)
+    expect_results(fleet, new_results, "new")
+
+
 def test_cell_that_is_given_up_needs_no_entry_in_the_file(start_fleet):
     fleet = start_fleet(1, SeparateRolesFleet)
     recover_with_stale_file(fleet, "gateway", lost_cells=[1])

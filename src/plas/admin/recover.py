@@ -128,7 +128,10 @@ class _Recovery:
         while missing_cells := self._list_absent_cells() - awaited_cells:
             awaited_cells |= missing_cells
             await asyncio.gather(*map(self._wait_for_retired_store, sorted(missing_cells)))
-        self._lost_cells = sorted(self._list_absent_cells())
+        lost_cells = self._list_absent_cells()
+        if scope := self._known_map.recovery_scope:  # That map gives a missed cell no slots.
+            lost_cells.update(cell for cell in options.lost_cells if cell >= scope.cell_count)
+        self._lost_cells = sorted(lost_cells)
 
     def _list_absent_cells(self) -> set[int]:
         """Return the cells that have slots in the latest map, and whose stores are not read."""
