@@ -25,8 +25,8 @@ MUTATIONS = (
     (
         "check_service",
         "scheduler/core/reports.py",
-        "end_attempt(attempt, attempt.record.ceiling_us,",
-        "end_attempt(attempt, attempt.record.service_us,",
+        "attempt.record.ceiling_us, None, now)\n\n    def _fail_sampled_streams",
+        "attempt.record.service_us, None, now)\n\n    def _fail_sampled_streams",
     ),
     (
         "check_charge",
