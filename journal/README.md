@@ -143,3 +143,4 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [baselines](baselines.md): the baseline policies and their settings.
 - [peer-benchmarks](peer-benchmarks.md): live runs of other routers.
 - [first-version](first-version.md): the first commit that ran end to end.
+- [cost-of-0.6-fixes](cost-of-0.6-fixes.md): what the correctness fixes of 0.6.0 cost, and their formats.

@@ -1,0 +1,37 @@
+# What the correctness fixes of 0.6.0 cost
+
+## Throughput
+
+Release 0.5.0 (22118884) and abf9640b ran alternately on an idle machine with 32 AMD EPYC cores, three runs each:
+
+```sh
+plas bench --duration-s 15 --warmup-s 5
+plas bench --mock-servers --api messages --duration-s 15 --warmup-s 15
+```
+
+| Figure | 0.5.0 | abf9640b |
+|---|---|---|
+| 4,000 native calls/s: CPU per call, µs | 870, 884, 919 | 959, 909, 901 |
+| Added latency p50, ms | 20.4, 19.8, 22.2 | 26.5, 22.3, 22.7 |
+| Added latency p99, ms | 44.5, 40.4, 41.7 | 46.5, 48.4, 39.9 |
+| 300 streams/s: CPU per call, µs | 5,088, 5,144, 4,647 | 5,215, 5,383, 5,770 |
+| Added latency p50, ms | 35.8, 39.4, 35.3 | 39.2, 37.3, 40.3 |
+| Added latency p99, ms | 162, 148, 173 | 135, 174, 137 |
+
+The median CPU time rose by 3% for native calls, which is within 0.5.0's range, and by 6% for streams, which is not. No profile
+has attributed that yet. [eligibility](eligibility.md) has the simulated slowdowns, and
+[retries-without-ids](retries-without-ids.md) the cost of the probe.
+
+## Zone cuts
+
+With 09800773, two runs of stock SDKs on two replicated cells had 24 cuts of a zone, of 3 to 7 s each, and 13,801 requests on the
+servers. No interactive call ran again on a healthy server outside the zone. A model had seen 28 such reruns in 18 cuts on 0.5.0.
+
+## Formats
+
+Protocol 6 adds fields whose loss only restores the behaviour of 0.5.0. The format test required a gate for every field, which would
+have withheld fixes such as the check of a dispatch's model until the finalization. `DROPPABLE_FIELDS` now exempts such a field, for
+a stated reason that no test verifies. A new message or value still needs its gate.
+
+Two proposed fields would have moved released ones, which the snapshot caught: a subclass's fields follow those of its base, and
+msgspec encodes keyword-only fields last.
