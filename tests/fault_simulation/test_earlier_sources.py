@@ -104,3 +104,19 @@ def test_stale_copy_does_not_replace_the_program_of_an_intact_source(
     fleet.simulation.run_for(3 * STALL_TIMEOUT_S * is_stalled)  # Gateways then move the programs.
     fleet.run_command(resize_fleet(fleet.config))
     expect_results(fleet, results, "c1")
+
+
+def test_backup_from_before_a_move_does_not_replace_that_of_its_source(start_fleet):
+    fleet = start_fleet(1, SeparateRolesFleet)
+    fleet.run_calls()
+    backup_paths = [fleet.back_up(0)]
+    complete_resize(fleet, [1, 1])
+    results = select_results(fleet.run_calls("c1"), fleet.read_slot_map(1), 1)
+    interrupt_resize(fleet, [1, 0], "_finish_resize")
+    backup_paths.append(fleet.back_up(1))
+    fleet.run_command(resize_fleet(fleet.config))
+    interrupt_resize(fleet, [0, 0, 1], "_finish_resize")
+    restore_cells(fleet, backup_paths)
+    fleet.recover()
+    fleet.run_command(resize_fleet(fleet.config))
+    expect_results(fleet, results, "c1")

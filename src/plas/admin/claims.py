@@ -141,15 +141,17 @@ def _choose_holders(
     )
     if not (is_same_move and _has_recorded_resize(slot_maps.get(target[0]), slot_maps[winner])):
         return _list_own_shards(claims, source_cells)
-    other_cells = [cell for cell in claims if cell != winner]
+    other_claims = {cell: claim for cell, claim in claims.items() if cell != winner}
     source_map = slot_maps.get(source_cells[0], slot_maps[winner])
     if (
         winner not in source_cells
-        and other_cells
+        and other_claims
         and source_map.version < slot_maps[winner].version
     ):
         # The source can be a backup from before an earlier move into it had ended.
-        earlier_holders = claims[_choose_winner(slot_maps, other_cells)]
+        earlier_winner = _choose_winner(slot_maps, other_claims)
+        earlier_holders = _choose_holders(slot_maps, other_claims, earlier_winner)
+        earlier_holders += claims[earlier_winner]  # Its target comes last if it predates the move.
         source_cells = [*(cell for cell, _ in earlier_holders), *source_cells]
     holders = list(dict.fromkeys([target, *_list_own_shards(claims, source_cells)]))
     # The repeat of an interrupted recovery needs the sources without a claim for `is_same_move`.
