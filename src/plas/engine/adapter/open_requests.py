@@ -194,7 +194,9 @@ class OpenRequests:
             prefill_s = 0.0 if oldest is None else self.predict_prefill_s(oldest)
             start = request.mark
             request.mark = calibration.sample_decode(start, output_tokens, now, prefill_s)
-            if (step_count := request.mark.output_tokens - start.output_tokens) > 0:
+            step_count = request.mark.output_tokens - start.output_tokens
+            # Without the server's own count, a chunk can follow any number of hidden tokens.
+            if step_count > 0 and request.attempt.output.completion.usage is not None:
                 self._store_step_time((now - start.time) / step_count, now)
 
     def record_completion(self, request: OpenRequest, now: float) -> None:

@@ -1,15 +1,16 @@
-"""An open bug in which the pauses of one stream count as the steps of its whole server."""
+"""The pauses of one stream are no evidence that its whole server is slow."""
+
+import pytest
 
 from plas.engine.adapter.chunks import Delta
 from plas.protocol.engines import Finished, ReturnCalls
 from tests.engine.server_harness import CONTEXT_TOKENS, Harness
-from tests.known_issues.marks import check_promise, parametrize_trigger
 
 STEP_S = 0.01
 CHUNK_INTERVAL_TOKENS = 300
 
 
-@parametrize_trigger("has_hidden_tokens", "the time between two chunks counts as one step")
+@pytest.mark.parametrize("has_hidden_tokens", [False, True])
 def test_stream_with_hidden_tokens_moves_no_running_call(has_hidden_tokens):
     harness = Harness("generic", max_num_seqs=8)
     harness.dispatch_call(0, is_streaming=False)
@@ -22,5 +23,4 @@ def test_stream_with_hidden_tokens_moves_no_running_call(has_hidden_tokens):
     if harness.engine.requests.predict_decode_step_s() > 5 * STEP_S:
         harness.engine.handle_command(ReturnCalls(0, 8, CONTEXT_TOKENS), harness.now)
         harness.advance_time(STEP_S)
-    with check_promise():
-        assert not harness.list_reports(Finished)
+    assert not harness.list_reports(Finished)
