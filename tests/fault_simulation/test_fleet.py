@@ -4,6 +4,7 @@ import pytest
 
 from plas.admin.backup import commands as backup
 from plas.scheduler.core.call_index import CallIndex
+from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.retention import Retention
 from plas.store.sqlite.database import SqliteDatabase
 from tests.fault_simulation.fleet.scenario import FleetScenario
@@ -47,6 +48,10 @@ def ignore_commits_in_flight(monkeypatch):
     monkeypatch.setattr(Retention, "__init__", initialize_with_proxy)
 
 
+def expire_during_resizes(monkeypatch):
+    monkeypatch.setattr(SlotGuard, "is_moving", lambda *_: False)
+
+
 def ignore_stored_call_ids(monkeypatch):
     find_program = CallIndex.find_program
     monkeypatch.setattr(
@@ -69,6 +74,7 @@ def copy_only_the_first_cell(monkeypatch):
     ("break_build", "message"),
     [
         (ignore_commits_in_flight, "retention: .* changed at"),
+        (expire_during_resizes, "backup: .* holds the text|retention: .* expired before"),
         (ignore_stored_call_ids, "P1: "),
         (find_every_key_absent, "P1: "),
         (copy_only_the_first_cell, "backup: the restore failed|P1: .* got 404"),
