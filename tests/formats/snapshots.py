@@ -9,7 +9,7 @@ from pathlib import Path
 DIRECTORY = Path(__file__).parent
 COMMAND = "python -m tests.formats"
 GATES = {
-    "protocol.Error.01|'internal_error'": "scheduler/server/driver.py",
+    "protocol.Error.01|'internal_error'": "scheduler/server/messages.py",
     "protocol.FromScheduler|protocol.Probe": "scheduler/server/driver.py",
     "protocol.Probe": "scheduler/server/driver.py",
     "protocol.Resize.07": "admin/claims.py",

@@ -172,7 +172,7 @@ def test_admitted_stream_survives_a_handover_with_a_full_backlog(start_fleet, mo
     fleet.simulation.run_for(3)
     assert not stream.done()
     with monkeypatch.context() as patches:
-        patches.setattr("plas.scheduler.server.driver.MAX_BACKLOG_BYTES", 0)
+        patches.setattr("plas.scheduler.server.messages.MAX_BACKLOG_BYTES", 0)
         fleet.stop(0, ["scheduler"])
         fleet.start()
         fleet.simulation.run_for(10)

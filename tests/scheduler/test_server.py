@@ -17,8 +17,9 @@ from plas.protocol.settings import Limits, TenantSettings
 from plas.protocol.usage import GetUsage
 from plas.runtime.config import CellSettings, ClusterConfig
 from plas.scheduler.server import driver as server_module
-from plas.scheduler.server.driver import MIN_PREVIEWS_PER_GATEWAY, SchedulerServer
+from plas.scheduler.server.driver import SchedulerServer
 from plas.scheduler.server.inbox import MAX_REQUESTS_PER_COMMIT
+from plas.scheduler.server.messages import MIN_PREVIEWS_PER_GATEWAY
 from plas.scheduler.server.pipeline import choose_commit_interval_s
 from plas.store.interface import (
     CommitStatus,
@@ -109,7 +110,7 @@ def test_backlog_is_limited_until_the_store_returns(monkeypatch, store):
             rejections
         )
 
-    monkeypatch.setattr(server_module, "MAX_BACKLOG_BYTES", 100_000)
+    monkeypatch.setattr("plas.scheduler.server.messages.MAX_BACKLOG_BYTES", 100_000)
     asyncio.run(submit_during_outage())
 
 

@@ -17,7 +17,7 @@ from plas.scheduler.core.lifecycle import Lifecycle
 from plas.scheduler.core.requests import RequestHandler
 from plas.scheduler.pools.attempts import Attempts
 from plas.scheduler.pools.statistics import Interval
-from plas.scheduler.server.driver import SchedulerServer
+from plas.scheduler.server.messages import MessageHandler
 from plas.scheduler.shard import Shard
 from plas.scheduler.state.quarantine import QUARANTINE_CAUSE
 from tests.fault_simulation.fleet.history import Request
@@ -77,7 +77,7 @@ POINTS = {
     "adapter_progress": ("server", ServerEngine, "report_progress", is_first_server),
     "adapter_task": ("server", Enrolment, "_end_operation", is_first_server),
     "pool_statistics": ("statistics", Interval, "get_tenant", is_any_call),
-    "statistics_reply": ("statistics", SchedulerServer, "_build_stats", is_any_call),
+    "statistics_reply": ("statistics", MessageHandler, "_build_stats", is_any_call),
     "sampler": ("task", FleetHistory, "_add_samples", is_any_call),
 }
 """The unit that fails, the method that raises, and the condition on its arguments."""

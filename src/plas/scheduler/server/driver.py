@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 import secrets
 import time
 from collections.abc import Callable
@@ -11,25 +10,12 @@ from typing import TypeVar
 
 from plas.policy.interface import PolicyFactory
 from plas.protocol import rpc
-from plas.protocol.balancing import LoadReport
-from plas.protocol.base import Reply
-from plas.protocol.calls import Error, Request, Submit, SupplyPrompt, Unsubscribe
-from plas.protocol.engines import PreviewBatches, Progress
-from plas.protocol.failures import contain_errors, list_failures, record_failure
-from plas.protocol.frames import Hello, ReportFrame
+from plas.protocol.failures import contain_errors
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
-from plas.protocol.slots import SlotMap
-from plas.protocol.statistics import GetStats, ShardStats
-from plas.protocol.usage import GetUsage
 from plas.protocol.wire import (
     Announcement,
     PeerRole,
-    Ping,
-    Probe,
-    ServerClaim,
-    ShardRequest,
     ToScheduler,
-    WatchConnection,
 )
 from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
@@ -38,8 +24,9 @@ from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.server.balancing import BalancingDriver
 from plas.scheduler.server.cell_monitor import CellMonitor
 from plas.scheduler.server.clock import WallClock
-from plas.scheduler.server.inbox import MAX_REQUESTS_PER_COMMIT, Inbox, QueuedRequest
+from plas.scheduler.server.inbox import MAX_REQUESTS_PER_COMMIT, Inbox
 from plas.scheduler.server.leases import LEASE_S
+from plas.scheduler.server.messages import MIN_PREVIEWS_PER_GATEWAY, MessageHandler
 from plas.scheduler.server.model_publisher import ModelPublisher
 from plas.scheduler.server.peers import Peers
 from plas.scheduler.server.pipeline import (
@@ -47,10 +34,8 @@ from plas.scheduler.server.pipeline import (
     CommitPipeline,
     choose_commit_interval_s,
 )
-from plas.scheduler.server.server_assigner import ServerAssigner
 from plas.scheduler.server.shard_failures import ShardFailures
 from plas.scheduler.server.slot_maps import StoredSlotMap
-from plas.scheduler.server.stats_reply import build_stats
 from plas.scheduler.shard import Shard
 from plas.scheduler.tracing.sender import TraceSender
 from plas.store.interface import (
@@ -62,48 +47,17 @@ from plas.store.interface import (
 )
 from plas.store.rollback import RollbackDetector
 
-# Every request holds memory until its commit ends, which takes as long as an outage of the store.
-MAX_BACKLOG_BYTES = 128 << 20
 EXPIRY_INTERVAL_TICKS = 8
 STORE_SILENCE_S = 1.0
 """After this, the silence of an engine host is no evidence against it."""
 BUSY_UTILIZATION = 0.75
 """Above this share of a core, the scheduler handles its inbox twice per commit. The replies of the
 previous commit then leave in between. See journal/scheduler-backlog.md."""
-MIN_PREVIEWS_PER_GATEWAY = 8
-"""A frame costs as much as this many previews. Fewer wait for others until the next commit."""
 PROBE_VERSION = 6
 """The first protocol version with `Probe`."""
-INTERNAL_ERROR_VERSION = 6
-"""The first protocol version with the error code `internal_error`."""
-FOLLOW_UP_TYPES = (Unsubscribe, SupplyPrompt)
-"""These requests have no reply, and their ID is that of a waiting request."""
-
-NodeMessage = Ping | Probe | SlotMap | WatchConnection | LoadReport | ServerClaim
-"""These address no shard."""
 T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
-
-
-def _count_previews(message: ToScheduler) -> float:
-    """The start of a real server's output counts as infinitely many, so it never waits.
-
-    So does the answer to a probe, which releases committed results.
-    """
-    if type(message) is Probe:
-        return math.inf
-    preview_count = 0
-    for report in message.reports if type(message) is ReportFrame else ():
-        if type(report) is PreviewBatches:
-            preview_count += report.preview_count
-        elif type(report) is Progress and report.deltas and not report.deltas[0].offset:
-            return math.inf
-    return preview_count
-
-
-def _find_session_hint(shard: Shard, request: Submit) -> Reply | None:
-    return shard.admission.find_session_hint(request)
 
 
 def _complete_lookup(
@@ -131,9 +85,7 @@ class SchedulerServer:
         self.recovery_version = 0
         """That of the last heartbeat's `Membership`."""
         self.traces = TraceSender(config.fleet_id, config.time_scale)
-        self._server_assigner = ServerAssigner()
-        self._config = config
-        self._name = name
+        self.config = config
         self._cell = cell
         self._store = store
         self._create_policy = create_policy
@@ -147,15 +99,17 @@ class SchedulerServer:
         self._model_publisher = ModelPublisher(cell, config, allows_model_rollback)
         self._pipeline = CommitPipeline(store, self._apply_outcomes)
         self._inbox = Inbox()
+        self._messages = MessageHandler(
+            name, cell, self, store, self._peers, self._pipeline, self._inbox
+        )
         self._store_error: StorePermanentError | None = None
         self._message_count = 0
-        self._min_preview_count = MIN_PREVIEWS_PER_GATEWAY
         self._commit_interval_s = 0.0
         self._cycles_per_commit = 1
-        self._wall_clock = WallClock()
+        self.wall_clock = WallClock()
 
     def read_clock(self) -> float:
-        return self._wall_clock.get_time() * self._config.time_scale
+        return self.wall_clock.get_time() * self.config.time_scale
 
     def add_shard(
         self, index: int, acquisition: Acquisition, remaining_lease_s: float = 0.0
@@ -168,7 +122,7 @@ class SchedulerServer:
             shard.hosts.extend_timeouts(remaining_lease_s)
             self.monitor.restore_lost_nodes(shard)
         except Exception as error:
-            self._discard_shard(index, error)
+            self.discard_shard(index, error)
             return
         logger.info(
             "acquired shard %d at epoch %d with %d live programs",
@@ -179,7 +133,7 @@ class SchedulerServer:
         self._announce()
 
     def _create_shard(self, index: int, acquisition: Acquisition) -> Shard:
-        config = self._config
+        config = self.config
         return Shard(
             index,
             config.policy,
@@ -198,9 +152,9 @@ class SchedulerServer:
 
     def apply_config(self, config: ClusterConfig, is_requested: bool = True) -> None:
         """Use the models, limits, tenants' settings and retention of a reloaded `config`."""
-        self._config = config
+        self.config = config
         self._model_publisher.replace_config(config, is_requested)
-        self.monitor.hosts.expire_hosts(self._wall_clock.get_time(), requires_replacement=False)
+        self.monitor.hosts.expire_hosts(self.wall_clock.get_time(), requires_replacement=False)
         self._configure_shards()
 
     def _configure_shards(self) -> None:
@@ -213,26 +167,26 @@ class SchedulerServer:
             shard_share = slot_counts[self._cell, shard.index] / total_count
             shard.pools.min_token_share = removed_counts[self._cell, shard.index] / total_count
             shard.apply_model_table(slot_map.model_table, self.read_clock())
-            shard.set_limits(limits := self._config.limits)
+            shard.set_limits(limits := self.config.limits)
             shard.prompt_cache.set_limit(limits.prompt_cache_bytes // len(self.shards))
-            shard.set_tenants(self._config.tenants, shard_share, self.read_clock())
+            shard.set_tenants(self.config.tenants, shard_share, self.read_clock())
 
         self.update_shards(configure_shard)
 
     def update_shards(self, update: Callable[[Shard], object]) -> None:
         for shard in list(self.shards.values()):
-            self._update_shard(shard, update)
+            self.update_shard(shard, update)
 
-    def _update_shard(self, shard: Shard, update: Callable[..., T], *arguments: object) -> T | None:
+    def update_shard(self, shard: Shard, update: Callable[..., T], *arguments: object) -> T | None:
         """Return `update(shard, *arguments)`, or None if the shard is lost or raises."""
         if self.shards.get(shard.index) is shard:
             try:
                 return update(shard, *arguments)
             except Exception as error:
-                self._discard_shard(shard.index, error)
+                self.discard_shard(shard.index, error)
         return None
 
-    def _discard_shard(self, index: int, error: Exception) -> None:
+    def discard_shard(self, index: int, error: Exception) -> None:
         """`error` can have left a half-applied change, which must never be committed."""
         if isinstance(error, StorePermanentError):
             self._store_error = error
@@ -263,7 +217,7 @@ class SchedulerServer:
 
     def accept_connection(self, connection: rpc.Connection) -> None:
         self._peers.add_connection(connection)
-        connection.send(self._build_announcement())
+        connection.send(self.build_announcement())
 
     def forget_connection(self, connection: rpc.Connection) -> None:
         self._handle_inbox(len(self._inbox.requests))
@@ -284,59 +238,13 @@ class SchedulerServer:
         """Queue `messages` until the next commit, because a large batch keeps CPU caches warm."""
         self._message_count += len(messages)
         self._has_events.set()
-        inbox, preview_count = self._inbox, 0.0
-        if self.failures.has_suspects:
-            messages = [item for item in messages if not self._refuse_request(connection, item)]
-        for message in messages:
-            if not isinstance(message, Request):
-                inbox.add_message(connection, message)
-                preview_count += _count_previews(message)
-            elif (
-                type(message) is Submit
-                and message.is_session_alias
-                and (shard := self.shards.get(message.shard))
-                and (hint := self._update_shard(shard, _find_session_hint, message))
-            ):
-                connection.send(hint)
-            elif (
-                size_bytes := inbox.request_bytes + self._pipeline.backlog_bytes
-            ) < MAX_BACKLOG_BYTES or type(message) in FOLLOW_UP_TYPES:
-                inbox.add_request(connection, message)
-                if type(message) is Unsubscribe:  # It also passes a backlog, as host reports do.
-                    inbox.add_message(connection, message)
-            elif message.shard in self.shards:
-                text = f"scheduler {self._name} has {size_bytes} uncommitted bytes"
-                connection.send(Error(message.request_id, "scheduler_overloaded", text))
-            else:
-                self._reject_as_not_owner(connection, message.request_id, message.shard)
-        if preview_count >= self._min_preview_count:  # They need no commit.
+        if self._messages.queue_messages(connection, messages):
             self._handle_inbox(0, connection)
-
-    def _refuse_request(self, connection: rpc.Connection, message: ToScheduler) -> bool:
-        """Return whether `message` is a quarantined request."""
-        if not (
-            isinstance(message, ShardRequest)
-            and self.failures.quarantines[message.shard].has_request(message)
-        ):
-            return False
-        if type(message) not in FOLLOW_UP_TYPES:
-            text = f"an internal error has stopped shard {message.shard} twice for this request"
-            self._send_internal_error(connection, message.request_id, text)
-        return True
-
-    def _send_internal_error(self, connection: rpc.Connection, request_id: int, text: str) -> None:
-        has_code = self.slot_maps.current.get_fleet_version() >= INTERNAL_ERROR_VERSION
-        connection.send(
-            Error(request_id, "internal_error" if has_code else "outcome_unknown", text)
-        )
 
     def _handle_inbox(
         self, max_request_count: int, only_connection: rpc.Connection | None = None
     ) -> None:
-        for connection, messages in self._inbox.take_messages(only_connection).items():
-            self._handle_messages(connection, messages)
-        if max_request_count and self._inbox.requests:
-            self._handle_requests(self._inbox.take_requests(max_request_count))
+        self._messages.handle_inbox(max_request_count, only_connection)
         self.update_shards(self._start_lookup)
         with contain_errors("task", "the report to the balancer"):
             self.balancing.report_news()
@@ -344,70 +252,6 @@ class SchedulerServer:
     def _start_lookup(self, shard: Shard) -> None:
         self._pipeline.start_lookup(shard, self._commit_interval_s > 0)
         self._send_output(shard)
-
-    def _handle_requests(self, requests: list[QueuedRequest]) -> None:
-        peers, now = self._peers.ids, self.read_clock()
-        for connection, request, size_bytes in requests:
-            if (shard := self.shards.get(request.shard)) is not None:
-                self._pipeline.backlog_bytes += size_bytes
-                try:
-                    shard.handle_request(peers[connection], request, now)
-                except Exception as error:
-                    self._discard_shard(shard.index, error)
-            elif type(request) not in FOLLOW_UP_TYPES:
-                self._reject_as_not_owner(connection, request.request_id, request.shard)
-
-    def _reject_as_not_owner(self, connection: rpc.Connection, request_id: int, shard: int) -> None:
-        text = f"scheduler {self._name} does not own shard {shard}"
-        connection.send(Error(request_id, "not_owner", text))
-
-    def _handle_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
-        peer, now = self._peers.ids[connection], self.read_clock()
-        for message in messages:
-            if isinstance(message, NodeMessage):
-                with contain_errors("task", f"the handler of a {type(message).__name__}"):
-                    self._handle_node_message(connection, message, now)
-            elif (shard := self.shards.get(message.shard)) is None:
-                if not isinstance(message, (ReportFrame, Hello, Unsubscribe)):
-                    self._reject_as_not_owner(connection, message.request_id, message.shard)
-            elif isinstance(message, GetStats):
-                self._send_stats(connection, shard, message, now)
-            else:
-                self._update_shard(shard, self._handle_shard_message, peer, message, now)
-
-    def _handle_node_message(
-        self, connection: rpc.Connection, message: NodeMessage, now: float
-    ) -> None:
-        if isinstance(message, Ping):
-            self._handle_ping(connection, message)
-        elif isinstance(message, Probe):
-            self._peers.probes.record_answer(self._peers.ids[connection], message.number)
-            self.update_shards(lambda shard: shard.release_probed_retries(now))
-        elif isinstance(message, SlotMap):
-            self.slot_maps.offer(message)
-        elif isinstance(message, WatchConnection):
-            self._peers.add_watch(connection, message.client_nonce)
-        elif isinstance(message, LoadReport):
-            self.balancing.answer_report(connection, message)
-        else:
-            connection.send(self._server_assigner.answer_claim(message, time.monotonic()))
-
-    def _handle_shard_message(
-        self, shard: Shard, peer: int, message: ShardRequest | ReportFrame | Hello, now: float
-    ) -> None:
-        if peer in self._peers.leaseless_hosts and isinstance(message, (ReportFrame, Hello)):
-            return
-        if isinstance(message, ReportFrame):
-            shard.handle_frame(message, now)
-        elif isinstance(message, Hello):
-            shard.handle_hello(peer, message)
-        elif isinstance(message, Unsubscribe):
-            shard.handle_request(peer, message, now)
-        elif isinstance(message, GetUsage):
-            shard.handle_usage_request(peer, message, now)
-        else:
-            assert not isinstance(message, (Request, GetStats))
-            shard.handle_resize_request(peer, message, now)
 
     async def run_ticks(self) -> None:
         for tick in count():
@@ -417,7 +261,7 @@ class SchedulerServer:
             self._tick_shards(expires_programs=tick % EXPIRY_INTERVAL_TICKS == 0)
             self._peers.update_silent_peers(HEARTBEAT_INTERVAL_S)
             gateway_count = max(self.count_responsive_peers("gateway"), 1)
-            self._min_preview_count = MIN_PREVIEWS_PER_GATEWAY * gateway_count
+            self._messages.min_preview_count = MIN_PREVIEWS_PER_GATEWAY * gateway_count
             pools = (pool for shard in self.shards.values() for pool in shard.pools)
             has_servers = any(pool.engines.has_servers() for pool in pools)
             utilization = (time.thread_time() - initial_cpu_s) / HEARTBEAT_INTERVAL_S
@@ -425,7 +269,7 @@ class SchedulerServer:
             self._commit_interval_s = choose_commit_interval_s(
                 (self._message_count - initial_message_count) / HEARTBEAT_INTERVAL_S,
                 self._pipeline.commit_duration_s,
-                self._config.time_scale if has_servers else None,
+                self.config.time_scale if has_servers else None,
                 utilization,
             )
             self._announce(includes_remote_peers=False)
@@ -436,12 +280,12 @@ class SchedulerServer:
         return time.monotonic() - self.store_heartbeat_at < LEASE_S
 
     def _tick_shards(self, expires_programs: bool) -> None:
-        now, retention_s = self.read_clock(), self._config.retention_s
+        now, retention_s = self.read_clock(), self.config.retention_s
         is_reachable = self.has_store() and self._peers.hears_gateway(HEARTBEAT_INTERVAL_S)
         self._peers.update_slow_peers()
         with contain_errors("statistics", "the record of lost nodes"):
             self.monitor.record_lost_nodes(
-                self.shards.values(), self.scheduler_addresses, self._wall_clock.get_time()
+                self.shards.values(), self.scheduler_addresses, self.wall_clock.get_time()
             )
 
         def tick_shard(shard: Shard) -> None:
@@ -460,7 +304,7 @@ class SchedulerServer:
         self.update_shards(tick_shard)
 
     async def run_pacing(self) -> None:
-        await pace_event_loop(lambda: self._message_count, self._config.batch_pause_s)
+        await pace_event_loop(lambda: self._message_count, self.config.batch_pause_s)
 
     async def run_commits(self) -> None:
         """Run until the store raises a `StorePermanentError`."""
@@ -497,7 +341,7 @@ class SchedulerServer:
         batches = {
             shard: batch
             for shard in list(self.shards.values())
-            if (batch := self._update_shard(shard, self._send_output, MAX_COMMITS_IN_FLIGHT))
+            if (batch := self.update_shard(shard, self._send_output, MAX_COMMITS_IN_FLIGHT))
         }
         self._pipeline.start_commit(batches)
         return bool(batches)
@@ -506,9 +350,9 @@ class SchedulerServer:
         now = self.read_clock()
         for shards, commit in self._pipeline.take_outcomes():
             for position, shard in enumerate(shards):
-                self._update_shard(shard, self._apply_outcome, commit, position, now)
+                self.update_shard(shard, self._apply_outcome, commit, position, now)
         for shard, pending, lookup in self._pipeline.take_lookup_results():
-            self._update_shard(shard, _complete_lookup, pending, lookup, now)
+            self.update_shard(shard, _complete_lookup, pending, lookup, now)
         # The next batch can take milliseconds to build, in which the event loop would send nothing.
         while self._unflushed_connections:
             self._unflushed_connections.pop().flush()
@@ -539,32 +383,7 @@ class SchedulerServer:
         self._unflushed_connections.update(self._peers.send_probes())
         return ready.batch
 
-    def _send_stats(
-        self, connection: rpc.Connection, shard: Shard, request: GetStats, now: float
-    ) -> None:
-        try:
-            connection.send(self._build_stats(shard, request, now))
-        except Exception as error:
-            record_failure("statistics", f"the statistics of shard {shard.index}", error)
-            self._send_internal_error(connection, request.request_id, "the statistics have failed")
-
-    def _build_stats(self, shard: Shard, request: GetStats, now: float) -> ShardStats:
-        stats = build_stats(
-            shard,
-            request,
-            now,
-            owner=self._name,
-            store_heartbeat_age_s=time.monotonic() - self.store_heartbeat_at,
-            store_status=self.monitor.store_status,
-        )
-        settings = self._config.cells[self._cell]
-        self.monitor.report_health(stats.load, self.scheduler_addresses, settings)
-        stats.load.failures = self._peers.list_failures()
-        if failures := list_failures():
-            stats.load.failures[f"scheduler {self._name}"] = failures
-        return stats
-
-    def _build_announcement(self) -> Announcement:
+    def build_announcement(self) -> Announcement:
         shards = self.shards.values()
         return Announcement(
             {shard.index: shard.epoch for shard in shards},
@@ -573,22 +392,11 @@ class SchedulerServer:
             time.monotonic(),
             has_store=self.has_store(),
             has_gateway=self.count_responsive_peers("gateway") > 0,
-            wall_time=self._wall_clock.get_time(),
+            wall_time=self.wall_clock.get_time(),
             diversion_s=max((shard.diversions.get_remaining_s() for shard in shards), default=0.0),
             recovery_version=self.recovery_version,
             commit_numbers={shard.index: shard.commit_number for shard in shards},
         )
 
     def _announce(self, includes_remote_peers: bool = True) -> None:
-        self._peers.send_announcement(self._build_announcement(), includes_remote_peers)
-
-    def _handle_ping(self, connection: rpc.Connection, ping: Ping) -> None:
-        self._peers.record_ping(connection, ping)
-        for position in ping.positions:
-            self._store.report_position(position)
-        if ping.host is not None:
-            self.monitor.hosts.record_ping(ping.host, connection, self._wall_clock.get_time())
-        if ping.map_version < self.slot_maps.current.version:
-            connection.send(self.slot_maps.current)
-        if ping.role == "remote":
-            connection.send(self._build_announcement())
+        self._peers.send_announcement(self.build_announcement(), includes_remote_peers)
