@@ -59,7 +59,7 @@ def test_host_attaches_with_frames_within_the_limit(monkeypatch):
         assert max(len(msgspec.msgpack.encode(frame)) for frame in frames) <= rpc.MAX_FRAME_BYTES
 
 
-@mark_open_bug("a connection has no backpressure")
+@mark_open_bug("a scheduler reads results while their connection is congested")
 def test_scheduler_buffers_few_replies_for_a_gateway_that_does_not_read(harness):
     result_bytes, max_buffered_bytes = 1 << 20, 64 << 20
     harness.submit("c0")
@@ -88,7 +88,9 @@ def test_scheduler_buffers_few_replies_for_a_gateway_that_does_not_read(harness)
                 async with asyncio.timeout(60):
                     while size_bytes <= max_buffered_bytes:
                         await asyncio.sleep(0)
-                        size_bytes = sum(c._transport.get_write_buffer_size() for c in connections)
+                        size_bytes = result_bytes * sum(
+                            len(c._outbox.messages) for c in connections
+                        )
             assert commits.cancel()
             for connection in (gateway, *connections):
                 connection._transport.abort()

@@ -2,6 +2,10 @@
 
 A frame is a 4-byte length and a msgpack array. Each side first sends a nonce, its `Versions` and
 its fleet's layout, then an HMAC of both nonces under the cluster secret.
+
+A node never stops reading because its own output is behind, so two peers cannot block each other.
+Instead, the producers of large messages wait while `Connection.is_congested`. See
+journal/backpressure.md.
 """
 
 import asyncio
@@ -12,21 +16,27 @@ import re
 import socket
 import ssl
 import struct
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, cast
 
 import msgspec
 
+from plas.protocol.outbox import Outbox
 from plas.protocol.versions import Versions, split_greeting
 
 MAX_FRAME_BYTES = 1 << 30
 MAX_HANDSHAKE_BYTES = 1024
 HANDSHAKE_TIMEOUT_S = 3.0
 NONCE_BYTES = 16
+MAX_FLUSH_BYTES = 4 << 20
+"""Further frames are encoded in the next iteration of the event loop."""
+MAX_RECEIVE_S = 0.01
+"""After this time in `on_messages`, further frames wait for the next iteration."""
+CONGESTION_BYTES = 4 << 20
 
 logger = logging.getLogger(__name__)
-_encoder = msgspec.msgpack.Encoder()
 _HOST_PATTERN = re.compile(r"([\w:%-]{1,63}(\.|\Z))+")
 
 
@@ -53,7 +63,10 @@ class Credentials(msgspec.Struct, eq=False, weakref=True):
 
 
 class Connection(asyncio.Protocol):
-    """Messages that are sent in one iteration of the event loop share a frame, unless large."""
+    """Messages that are sent in one iteration of the event loop share frames.
+
+    A message is encoded only once the socket has room, so it must not change after it is sent.
+    """
 
     def __init__(
         self,
@@ -77,7 +90,9 @@ class Connection(asyncio.Protocol):
         self._peer_nonce: bytes | None = None
         self.peer_versions: Versions | None = None
         self._buffer = bytearray()
-        self._outbox: list[Any] = []
+        self._outbox = Outbox()
+        self._is_flush_scheduled = self._is_write_paused = self._is_read_paused = False
+        self._receive_s = 0.0
         self._is_closed_locally = False
         self.is_open = False
         self.is_closed_by_peer = False
@@ -87,6 +102,8 @@ class Connection(asyncio.Protocol):
         self.closed: asyncio.Future[None] = self._loop.create_future()
         self.silent_ticks = 0
         """Reset whenever bytes arrive. The connection's owner raises it to detect a dead peer."""
+        self.on_progress: Callable[[], object] = lambda: None
+        """Called when a backlog is about to shrink, so that producers check `is_congested`."""
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -98,6 +115,8 @@ class Connection(asyncio.Protocol):
         self._handshake_timer.cancel()
         self.handshake_ended.set()
         self.closed.set_result(None)
+        self._outbox = Outbox()
+        self._is_write_paused = False
         self.is_closed_by_peer |= exc is None and not self._is_closed_locally
         if self.is_open:
             self.is_open = False
@@ -111,26 +130,78 @@ class Connection(asyncio.Protocol):
         else:
             self._buffer += data[self._handle_frames(data) :]
 
-    def send(self, message: Any) -> None:
-        """Queue `message`. It is dropped if the connection closes."""
-        if not self._outbox:
-            self._loop.call_soon(self.flush)
-        self._outbox.append(message)
+    def pause_writing(self) -> None:
+        self._is_write_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_write_paused = False
+        self._schedule_flush()
+        self.on_progress()
+
+    def send(self, message: Any, size_bytes: int = 0) -> None:
+        """Queue `message`. It is dropped if the connection closes.
+
+        `size_bytes` is the approximate size of a message that can be large.
+        """
+        if size_bytes:
+            self._outbox.add_sized_message(message, size_bytes, is_bulk=False)
+        else:
+            self._outbox.messages.append(message)
+        if not self._is_flush_scheduled:
+            self._schedule_flush()
+
+    def send_bulk(self, message: Any, size_bytes: int) -> None:
+        """Queue a large `message` that later ones may pass."""
+        self._outbox.add_sized_message(message, size_bytes, is_bulk=True)
+        self._schedule_flush()
+
+    def send_urgent(self, message: Any) -> None:
+        """Queue a small `message`, which passes the others if the connection `has_backlog`."""
+        if self._outbox.urgent_messages or self.has_backlog():
+            self._outbox.urgent_messages.append(message)
+            self._schedule_flush()
+        else:
+            self.send(message)
 
     def send_now(self, messages: list[Any]) -> None:
-        self._outbox += messages
+        self._outbox.messages += messages
         self.flush()
 
     def flush(self) -> None:
-        messages, self._outbox = self._outbox, []
-        if not messages or self._transport.is_closing():
+        """Write the queued messages, as far as the socket and `MAX_FLUSH_BYTES` allow."""
+        if not (outbox := self._outbox):
+            return
+        if self._transport.is_closing():
+            self._outbox = Outbox()
             return
         # A node that has connected after a finalization's check would fail on a new format.
         peer = self.peer_versions
         if peer is not None and peer.max_version < self._credentials.get_fleet_version():
             self.close()
-        else:
-            self._write_messages(messages)
+            return
+        written_bytes = 0
+        while not (self._is_write_paused or self._transport.is_closing()):
+            self._transport.write(frame := outbox.take_frame())
+            written_bytes += len(frame)
+            if not outbox:
+                break
+            if written_bytes >= MAX_FLUSH_BYTES:
+                self._schedule_flush()
+                self.on_progress()
+                break
+
+    def count_backlog_bytes(self) -> int:
+        """Return the approximate size of the output that the kernel has not accepted."""
+        if self._transport.is_closing():
+            return 0
+        return self._outbox.estimate_bytes() + self._transport.get_write_buffer_size()
+
+    def has_backlog(self) -> bool:
+        """Return whether a new message would wait for the peer, or for a later iteration."""
+        return self._is_write_paused or self._outbox.estimate_bytes() > MAX_FLUSH_BYTES
+
+    def is_congested(self) -> bool:
+        return self.has_backlog() and self.count_backlog_bytes() > CONGESTION_BYTES
 
     def get_client_nonce(self) -> bytes:
         """Return a value that identifies this open connection at both of its ends."""
@@ -150,7 +221,7 @@ class Connection(asyncio.Protocol):
     def _handle_frames(self, data: bytes | bytearray) -> int:
         """Handle the complete frames at the start of `data`, and return their size."""
         start = 0
-        while start + 4 <= len(data) and not self._transport.is_closing():
+        while start + 4 <= len(data) and not (self._is_read_paused or self._transport.is_closing()):
             size = 4 + int.from_bytes(data[start : start + 4])
             end = start + size
             if size > (MAX_FRAME_BYTES if self.is_open else MAX_HANDSHAKE_BYTES):
@@ -158,21 +229,42 @@ class Connection(asyncio.Protocol):
             elif len(data) < end:
                 break
             elif self.is_open:
+                started_at = time.perf_counter()
                 self._on_messages(self, self._decoder.decode(memoryview(data)[start + 4 : end]))
+                self._receive_s += time.perf_counter() - started_at
+                if self._receive_s > MAX_RECEIVE_S:
+                    self._pause_reading()
             else:
                 self._continue_handshake(bytes(data[start + 4 : end]))
             start = end
         return start
 
-    def _write_messages(self, messages: list[Any]) -> None:
-        payload = _encoder.encode(messages)
-        # Large frames delay the first message, and the peer must buffer and decode them whole.
-        if len(messages) == 1 or len(payload) <= MAX_FRAME_BYTES // 16:
-            self._write_frame(payload)
-            return
-        del payload
-        for message in messages:
-            self._write_frame(_encoder.encode([message]))
+    def _pause_reading(self) -> None:
+        self._receive_s = 0.0
+        if not self._transport.is_closing():
+            self._is_read_paused = True
+            self._transport.pause_reading()
+            self._loop.call_soon(self._resume_reading)
+
+    def _resume_reading(self) -> None:
+        self._is_read_paused = False
+        try:
+            if self._buffer:
+                self.data_received(b"")
+        except Exception:
+            self.close()  # As the transport does after an exception in `data_received`.
+            raise
+        if not (self._is_read_paused or self._transport.is_closing()):
+            self._transport.resume_reading()
+
+    def _schedule_flush(self) -> None:
+        if not (self._is_flush_scheduled or self._is_write_paused):
+            self._is_flush_scheduled = True
+            self._loop.call_soon(self._run_scheduled_flush)
+
+    def _run_scheduled_flush(self) -> None:
+        self._is_flush_scheduled = False
+        self.flush()
 
     def _write_frame(self, payload: bytes) -> None:
         self._transport.write(len(payload).to_bytes(4) + payload)
