@@ -24,11 +24,14 @@ def assert_error(result, cause):
         ('schedulers = ["http://localhost:1"]', "'http://localhost:1' is not HOST:PORT"),
         ('schedulers = ["127..0.1:1"]', "'127..0.1:1' is not HOST:PORT"),
         ('schedulers = ["localhost:1"]\ngateways = ["localhost:2"]', "gateways[0]"),
+        ('schedulers = ["localhost:1"]\ngateways = ["http://[::1"]', "`gateways` of cell 0"),
+        ('store_members = [{name = "a", host = "a:1/"}]', "`store_members` of cell 0"),
     ],
 )
-def test_invalid_address_in_the_configuration(tmp_path, settings, cause):
+@pytest.mark.parametrize("command", ["engine", "init"])
+def test_invalid_address_in_the_configuration(tmp_path, command, settings, cause):
     path = write_settings(tmp_path, CELL_TABLE + settings)
-    assert_error(run_plas("engine", "--config", path), cause)
+    assert_error(run_plas(command, "--config", path), cause)
 
 
 @pytest.mark.parametrize(

@@ -3,7 +3,6 @@
 from pathlib import Path
 
 from plas.deploy.policies import check_policy_settings
-from plas.protocol.rpc import split_address
 from plas.runtime.config import ClusterConfig, ConfigError, load_config
 
 
@@ -15,11 +14,6 @@ def load_node_config(path: Path, cell: int) -> ClusterConfig:
     for index, settings in enumerate(config.cells):
         if config.get_shard_count(index) and not (settings.store and settings.schedulers):
             raise ConfigError(f"cell {index} in {path} needs `store` and `schedulers`")
-        for address in settings.schedulers:
-            try:
-                split_address(address)
-            except ValueError as error:
-                raise ConfigError(f"`schedulers` of cell {index} in {path}: {error}") from error
     check_policy_settings(config.policy)
     config.check_models()
     return config

@@ -7,9 +7,11 @@ import tomllib
 from hashlib import sha256
 from pathlib import Path
 from typing import Annotated, TypeVar
+from urllib.parse import urlsplit
 
 import msgspec
 
+from plas.protocol.rpc import split_address
 from plas.protocol.settings import (
     Limits,
     PolicySettings,
@@ -310,4 +312,17 @@ def _check_value(value: object, table_name: str) -> None:
 
 
 def load_config(path: Path) -> ClusterConfig:
-    return load_settings(path, ClusterConfig)
+    config = load_settings(path, ClusterConfig)
+    for index, cell in enumerate(config.cells):
+        members = (f"{member.host}:{member.status_port}" for member in cell.store_members)
+        for key, parse, values in (
+            ("schedulers", split_address, cell.schedulers),
+            ("store_members", split_address, members),
+            ("gateways", urlsplit, cell.gateways),
+        ):
+            try:
+                for value in values:
+                    parse(value)
+            except ValueError as error:
+                raise ConfigError(f"`{key}` of cell {index} in {path}: {error}") from error
+    return config
