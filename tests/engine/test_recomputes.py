@@ -1,16 +1,20 @@
 """A server's recomputes, which no response reports, are charged with an upper bound (P3)."""
 
+import json
 from contextlib import closing
 
 import pytest
 
 from plas.engine.adapter.attempt import compute_call_service_us
 from plas.engine.adapter.chunks import Choice, Chunk, Delta, Timings, Usage
+from plas.engine.adapter.conversation import AssembledPrompt, build_conversation, extend_prompt
 from plas.engine.adapter.server_load import ServerLoad
+from plas.protocol.calls import PromptPart
 from plas.protocol.engines import Finished, Progress
 from plas.protocol.priority import Priority
+from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
-from tests.engine.server_harness import CONTEXT_TOKENS, Harness
+from tests.engine.server_harness import CONTEXT_TOKENS, Harness, build_dispatch
 from tests.engine.virtual_server import VirtualServer
 
 LONG_TOKENS = CONTEXT_TOKENS // 2
@@ -102,3 +106,43 @@ def test_progress_has_the_prompt_count_in_the_timings_of_llama_cpp():
     harness.engine.accept_chunk(0, chunk, 0.0)
     progress = harness.list_reports(Progress)[-1]
     assert (progress.prompt_tokens, progress.cached_tokens) == (630, 600)
+
+
+def dispatch_unstreamed(harness, attempt_id, prompt):
+    """Start a call whose `prompt` is an `AssembledPrompt`."""
+    harness.engine.handle_command(build_dispatch(attempt_id, sampling=Sampling(10)), harness.now)
+    harness.engine.accept_conversation(attempt_id, build_conversation(prompt, b""), harness.now)
+    harness.advance_time(1.0)
+
+
+def extend_by_text(prompt, byte_count):
+    content = json.dumps([{"role": "user", "content": "x" * byte_count}]).encode()
+    return extend_prompt(prompt, [PromptPart(content, None)])
+
+
+def complete_unstreamed(harness, attempt_id, prompt_tokens):
+    usage = Usage(prompt_tokens, 1, {"cached_tokens": 0})
+    return harness.complete_request(attempt_id, usage).unconfirmed_service_us
+
+
+@pytest.mark.parametrize(("prompt_tokens", "expected_count"), [(1000, 0), (LONG_TOKENS, 20)])
+def test_later_counts_clear_the_overflows_that_a_long_call_has_seen(prompt_tokens, expected_count):
+    harness = Harness("generic", max_num_seqs=4)
+    for attempt_id in range(21):
+        dispatch_unstreamed(harness, attempt_id, extend_by_text(AssembledPrompt(), CONTEXT_TOKENS))
+        if attempt_id:
+            complete_unstreamed(harness, attempt_id, prompt_tokens)
+    recompute_us = compute_call_service_us(prompt_tokens + 1, 0, 1)
+    assert complete_unstreamed(harness, 0, prompt_tokens) == expected_count * recompute_us
+
+
+@pytest.mark.parametrize(("new_bytes", "is_charged"), [(100, False), (CONTEXT_TOKENS, True)])
+def test_follow_ups_are_bounded_by_the_counts_of_their_parents(new_bytes, is_charged):
+    harness = Harness("generic", max_num_seqs=4)
+    parents = [extend_by_text(AssembledPrompt(), CONTEXT_TOKENS // 2) for _ in range(3)]
+    for attempt_id, parent in enumerate(parents):
+        dispatch_unstreamed(harness, attempt_id, parent)
+        complete_unstreamed(harness, attempt_id, CONTEXT_TOKENS // 8)
+    for attempt_id, parent in enumerate(parents, 3):
+        dispatch_unstreamed(harness, attempt_id, extend_by_text(parent, new_bytes))
+    assert bool(complete_unstreamed(harness, 3, CONTEXT_TOKENS // 8)) == is_charged

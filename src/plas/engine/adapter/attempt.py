@@ -3,7 +3,7 @@
 import math
 from typing import Literal
 
-from plas.engine.adapter.conversation import Conversation
+from plas.engine.adapter.conversation import TEMPLATE_TOKENS, Conversation
 from plas.engine.adapter.output import Output
 from plas.engine.adapter.runs import TokenClock
 from plas.policy import batching
@@ -143,6 +143,26 @@ class Attempt:
         return min(
             self.conversation.max_prompt_tokens or self._context_tokens, self._context_tokens
         )
+
+    def bound_prompt_tokens(self, model: str) -> int:
+        """Return `count_max_prompt_tokens`, lowered by the usage of the prompt that it extends."""
+        conversation, token_count = self.conversation, self.count_max_prompt_tokens()
+        assert conversation is not None
+        count, max_tokens = conversation.count, conversation.max_prompt_tokens
+        if max_tokens and count.usage_inputs == self._list_usage_inputs(conversation, model):
+            return min(token_count, max_tokens - count.usage_excess_tokens)
+        return token_count
+
+    def record_prompt_usage(self, model: str) -> None:
+        conversation, usage = self.conversation, self.output.completion.usage
+        if conversation and conversation.max_prompt_tokens and usage and usage.prompt_tokens:
+            count = conversation.count
+            count.usage_inputs = self._list_usage_inputs(conversation, model)
+            excess_tokens = conversation.max_prompt_tokens - usage.prompt_tokens - TEMPLATE_TOKENS
+            count.usage_excess_tokens = max(0, excess_tokens)
+
+    def _list_usage_inputs(self, conversation: Conversation, model: str) -> tuple[object, ...]:
+        return model, conversation.variant_model, self.dispatch.sampling.options, conversation.tools
 
     def prepare_request(self) -> None:
         """Bound the service of the next request."""

@@ -82,6 +82,9 @@ class PromptCount(msgspec.Struct, gc=False):
     """How far their `Conversation.max_prompt_tokens` has exceeded that count."""
     inputs: tuple[object, ...] = ()
     """What else has affected it."""
+    usage_excess_tokens: int = 0
+    usage_inputs: tuple[object, ...] = ()
+    """The same for the count in a response, which only bounds the use of a server's cache."""
 
 
 class Conversation(msgspec.Struct, gc=False):

@@ -33,12 +33,20 @@ MIN_MEASURED_STEP_SHARE = 0.5
 """A time between tokens confirms the predicted step if it is at least this share of that."""
 
 
+class CacheOverflow(msgspec.Struct, eq=False, gc=False):
+    """A moment at which the open requests can have filled the cache."""
+
+    excess_tokens: float
+    """How far their bound has exceeded the cache. Their later counts lower it."""
+
+
 class OpenRequest(msgspec.Struct, eq=False, gc=False):
     attempt: Attempt
     node: Node
     prompt_tokens: int
     cached_tokens: int
     """Estimates of the server's counts."""
+    max_prompt_tokens: int
     shared_tokens: int
     """The leading part of `Dispatch.prompt_tokens` that earlier requests have brought."""
     lookup: Lookup | None
@@ -70,6 +78,12 @@ class OpenRequest(msgspec.Struct, eq=False, gc=False):
     """The latest time at which they showed all requests running, and this one within its limit."""
     reported_step_count: float = 0.0
     """The decode steps that they have shown at such times."""
+    overflows: list[tuple[CacheOverflow, int]] = []
+    """Those in `Attempt.unchecked_preemption_count`, each with its `bound_prompt_tokens`."""
+
+    def bound_prompt_tokens(self) -> int:
+        usage = self.attempt.output.completion.usage
+        return usage.prompt_tokens if usage and usage.prompt_tokens else self.max_prompt_tokens
 
     @property
     def received_at(self) -> float:
@@ -95,6 +109,7 @@ class OpenRequests:
         self.spare: dict[int, OpenRequest] = {}
         """The part of `by_attempt` in the batch and excess classes, promoted or not."""
         self.slots = SlotLimit(spec.max_num_seqs, info.max_num_seqs, time_scale)
+        self.model = info.model
         self.cache_tokens = spec.cache_tokens
         self.cache = CacheModel(spec.cache_tokens)
         self.calibration = Calibration(spec, time_scale)
@@ -151,6 +166,7 @@ class OpenRequests:
             node=self.cache.pin_prompt(dispatch),
             prompt_tokens=prompt_tokens,
             cached_tokens=min(cached_tokens, prompt_tokens - 1),
+            max_prompt_tokens=attempt.bound_prompt_tokens(self.model),
             shared_tokens=round(max(cached_tokens, pinned_tokens) / ratio),
             lookup=lookup,
             loaded_at=now if lookup is None else lookup.loaded_at,
@@ -278,8 +294,7 @@ class OpenRequests:
         for request in self.by_attempt.values():
             attempt = request.attempt
             output_tokens = 0 if request.first_step is None else self.get_progress(request)[0]
-            usage = attempt.output.completion.usage
-            token_count += usage.prompt_tokens if usage else attempt.count_max_prompt_tokens()
+            token_count += request.bound_prompt_tokens()
             token_count += min(
                 int(PREFILL_MARGIN * output_tokens), attempt.count_max_output_tokens()
             )

@@ -3,11 +3,12 @@
 No response reports that work. vLLM counts its preemptions but names no request, so each one counts
 for all open requests. Without that counter, the bound follows from the cache: a server preempts
 only if its cache is full, and has room to resume a request only after another one has ended.
+Until a response counts its prompt, each new byte of that is a token.
 """
 
 import math
 
-from plas.engine.adapter.open_requests import OpenRequest, OpenRequests
+from plas.engine.adapter.open_requests import CacheOverflow, OpenRequest, OpenRequests
 from plas.engine.adapter.server_load import ServerLoad
 
 FULL_CACHE_SHARE = 0.9
@@ -53,12 +54,23 @@ class RecomputeTracker:
         for request in self._requests.by_attempt.values():
             request.attempt.preemption_count += new_count
             request.attempt.unchecked_preemption_count = 0
+            request.overflows.clear()
 
     def record_end(self, ended: OpenRequest, now: float) -> None:
         """Call this before `ended` is settled."""
+        requests = self._requests
         if self._can_be_full(now):
-            for request in self._requests.by_attempt.values():
+            full_tokens = FULL_CACHE_SHARE * requests.cache_tokens
+            overflow = CacheOverflow(requests.bound_context_tokens(now) - full_tokens)
+            for request in requests.by_attempt.values():
                 request.attempt.unchecked_preemption_count += 1
+                request.overflows.append((overflow, request.bound_prompt_tokens()))
+        ended.attempt.record_prompt_usage(requests.model)
+        prompt_tokens = ended.bound_prompt_tokens()
+        for overflow, earlier_tokens in ended.overflows:
+            overflow.excess_tokens -= earlier_tokens - prompt_tokens
+            ended.attempt.unchecked_preemption_count -= overflow.excess_tokens < 0
+        ended.overflows.clear()
         has_counter = self._load is not None and self._load.preemption_count is not None
         is_complete = ended.attempt.output.completion.finish_reason is not None
         if has_counter and is_complete and self._polled_at >= ended.received_at:
