@@ -28,6 +28,16 @@ DROPPABLE_FIELDS = {
     "protocol.AttachedEngine.08": "without it, the server counts as one with the longest context",
     "protocol.Dispatch.24": "a host that lacks it does not check the model",
     "protocol.Dispatch.25": "without it, a short server can end the output at its context",
+    **dict.fromkeys(
+        [f"protocol.Dispatch.{position}" for position in (26, 27, 28)],
+        "without it, a host uses `base_attempt_id`, or requests the whole prompt",
+    ),
+    **dict.fromkeys(
+        [f"protocol.GetPrompt.0{position}" for position in (6, 7, 8)]
+        + [f"protocol.Prompt.0{position}" for position in (3, 4, 5)]
+        + ["protocol.PromptPart.02"],
+        "without it, the reply is the whole prompt",
+    ),
     "protocol.Progress.13": "without it, a cancelled stream's prompt is estimated",
     "protocol.Progress.14": "without it, a new stream can start at any report",
     "protocol._ProgressBase": "it is sent only as part of `Progress`",

@@ -268,6 +268,12 @@ class GetPrompt(Request):
     call_id: str
     model_name: str = ""
     """That of `GetCall`."""
+    page_call_id: str = ""
+    """If not empty, ask only for the page that ends with this call, or this ancestor."""
+    page_has_output: bool = False
+    """Whether that page ends with the output of `page_call_id`."""
+    known_ids: tuple[int, ...] = ()
+    """The `compute_prompt_id` of each prefix that the sender has. A page starts after one."""
 
 
 class CountTokens(Request):
@@ -441,12 +447,25 @@ class PromptPart(msgspec.Struct, array_like=True, gc=False):
     """`Submit.content` of one call."""
     output: Call | None
     """The call whose output follows `content` in the prompt, if any."""
+    call_index: int = 0
+    """Counts the program's calls from 1. Release 0.5.0 leaves it 0."""
+
+
+def compute_prompt_id(call_index: int, has_output: bool) -> int:
+    """Return the number, unique in its program, of a call's prompt with or without its output."""
+    return 2 * call_index + has_output
 
 
 class Prompt(Reply):
     parts: list[PromptPart]
     model_name: str = ""
     """For a final call, the `Submit.model_name` under which any program continues it."""
+    base_id: int = 0
+    """The `compute_prompt_id` of the prefix that precedes `parts`, or 0 if none does."""
+    base_call_id: str = ""
+    """The call with which that prefix ends."""
+    text_bytes: int = 0
+    """For a final call, the uncompressed size of its own and its ancestors' input."""
 
 
 class TokenCount(Reply):

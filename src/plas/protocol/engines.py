@@ -99,6 +99,11 @@ class Dispatch(Command):
     """The `EngineSpec.model` that the call needs. Release 0.5.0 leaves it empty."""
     longest_context_tokens: int = 0
     """If not 0, the context of a longer server, to which an overflow moves the call."""
+    call_index: int = 0
+    """For a real server, the call's `PromptPart.call_index`."""
+    base_id: int = 0
+    base_call_id: str = ""
+    """With `call_index`, these fields of `Prompt` replace `base_attempt_id`."""
 
 
 class Grant(Command):
