@@ -100,6 +100,11 @@ def sum_usage(records: Iterable[UsageRecord]) -> dict[str, TenantUsage]:
     return {tenant: add_totals(totals) for tenant, totals in by_tenant.items()}
 
 
+UsageCursor = tuple[int, int]
+"""An ID of the shard's owner, and an index into its records. Another owner starts at index 0."""
+FIRST_USAGE_CURSOR: UsageCursor = 0, 0
+
+
 class GetUsage(Message):
     """Ask for a `ShardUsage`."""
 
@@ -112,6 +117,11 @@ class GetUsageHistory(GetUsage):
 
     tenant: str | None = None
     """None stands for all tenants."""
+    cursor: UsageCursor | None = None
+    """If set, the reply for all tenants is one page. Pages can repeat a record."""
+    omits_history: bool = False
+    counts_calls: bool = False
+    """Ask only for one record per origin, which has no tenant and the `call_count` of all."""
 
 
 class MergeUsage(GetUsage):
@@ -123,3 +133,5 @@ class MergeUsage(GetUsage):
 class ShardUsage(Reply):
     records: list[UsageRecord]
     """`sum_usage` computes the fleet's totals from the records of all shards."""
+    next_cursor: UsageCursor | None = None
+    """Set if there is a further page."""
