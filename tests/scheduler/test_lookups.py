@@ -55,15 +55,18 @@ def take_error_codes(harness):
     return [message.code for _, message in messages if isinstance(message, calls.Error)]
 
 
+@pytest.mark.parametrize("is_first_send", [False, True])
 @pytest.mark.parametrize("has_successor", [False, True])
-def test_ended_turn_redirects_only_a_first_send_without_a_commit(harness, has_successor):
+def test_ended_turn_redirects_only_a_call_without_an_id_before_a_commit(
+    harness, has_successor, is_first_send
+):
     harness.program_id = "root"
     harness.submit("c0", ends_program=True, **SESSION_FIELDS)
     harness.host.complete_next()
     if has_successor:
         harness.program_id = "root~plas-1"
         harness.submit("c1", **SESSION_FIELDS)
-    send_submit(harness, -1, "root", "c2", is_first_send=True, **SESSION_FIELDS)
+    send_submit(harness, -1, "root", "c2", is_first_send=is_first_send, **SESSION_FIELDS)
     assert take_error_codes(harness) == ["program_finished"]
     send_submit(harness, -2, "root", "c0", **SESSION_FIELDS | {"retry_key": b""})
     assert take_error_codes(harness) == []
