@@ -116,6 +116,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [scale-out](scale-out.md): runs on many machines.
 - [time-budget](time-budget.md): where the time goes with 4,000 stock servers.
 - [target-fleet-rerun](target-fleet-rerun.md): the causes of its tail, its stalls and its stored prompts, and a second run.
+- [fleet-path](fleet-path.md): what plas and the network each add to a call on the target fleet, and a third run.
 
 ## Operations
 

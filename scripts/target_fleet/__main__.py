@@ -51,6 +51,9 @@ def build_parser() -> argparse.ArgumentParser:
     add("--store-directory", type=Path, required=True)
     steps.add_parser("wait", help="return once all servers are enrolled (any machine)")
 
+    add = steps.add_parser("measure", help="print the latest use of CPU (any machine)").add_argument
+    add("--duration-s", type=float, default=30.0)
+
     add = steps.add_parser("plan", help="describe a load (all machines)").add_argument
     add("--conversations", required=True, dest="conversations_path", metavar="FILE")
     add("--start-at", type=float, required=True, metavar="UNIX_TIME")
@@ -115,6 +118,8 @@ def run_load_step(arguments: argparse.Namespace, layout: Layout, run: Run, direc
         case "summarize-checks":
             files = summary.fetch_worker_files(layout, f"check-{run.name}-{{}}.json")
             print(json.dumps(summary.summarize_checks([*map(json.loads, files)])))
+            files = summary.fetch_worker_files(layout, f"evidence-{run.name}-{{}}.txt")
+            (directory / f"evidence-{run.name}.txt").write_bytes(b"".join(files))
         case "simulate":
             jobs = [(shard, model) for model in MODEL_SHARES for shard in arguments.shards]
             with ProcessPoolExecutor() as executor:
@@ -147,6 +152,9 @@ def main() -> int:
             machine.run_machine(load_layout(directory), directory, arguments.store_directory)
         case "wait":
             wait_for_servers(load_layout(directory))
+        case "measure":
+            samples, now = summary.fetch_samples(load_layout(directory)), time.time()
+            print(json.dumps(summary.summarize_resources(samples, now - arguments.duration_s, now)))
         case "plan":
             write_json(run_path, msgspec.convert(vars(arguments), Run))
         case _:

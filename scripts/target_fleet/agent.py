@@ -7,6 +7,7 @@ import math
 import time
 from array import array
 from collections import Counter
+from contextlib import suppress
 from typing import NamedTuple
 
 import aiohttp
@@ -25,6 +26,7 @@ from scripts.scale_out.fleet import derive_key
 from scripts.target_fleet.layout import ZONE_COUNT
 from scripts.target_fleet.servers import TOOL_NAME, Directive
 from scripts.target_fleet.stalls import MIN_TRACED_STALL_S, RequestTrace, StallTrace
+from scripts.target_fleet.tracing import get_trace_id
 from scripts.target_fleet.workload import Run
 
 MAX_TOKENS = 32_000
@@ -35,6 +37,7 @@ DIRECTIVE_TOKENS = 8
 MEMORY_RETENTION_S = 600.0
 """A context that has been idle for longer is loaded from flash."""
 RETRY_DELAY_S = 0.5
+RELAYED_CALL_INTERVAL = 40
 NO_TOOLS = PrefixPart("tools", 0)
 
 _encode = msgspec.json.Encoder().encode
@@ -64,6 +67,26 @@ class CallRecord(NamedTuple):
     host_port: float
     """Identifies the engine host."""
     program_index: float
+
+
+class RelayRecord(NamedTuple):
+    """A copy of a call's body that has taken the plain relay. Each round trip has the next ones."""
+
+    started_s: float
+    is_first: float
+    total_s: float
+    gateway_round_trip_s: float
+    scheduler_round_trip_s: float
+
+
+class RequestError(NamedTuple):
+    time_s: float
+    duration_s: float
+    code: str
+    """With the response's status."""
+    message: str
+    session: str
+    call_id: str
 
 
 class _ToolCall(msgspec.Struct, gc=False):
@@ -192,6 +215,11 @@ class AgentPool:
         self, url: str, run: Run, idle_times_s: dict[str, float], history: HistoryWriter
     ) -> None:
         self.url, self.run, self.idle_times_s, self.history = url, run, idle_times_s, history
+        self.relay_records: list[RelayRecord] = []
+        self.relay_tasks: set[asyncio.Task[None]] = set()
+        self._call_counter = itertools.count()
+        self.trace_ids: dict[int, str] = {}
+        """By the index of a `CallRecord`."""
         self.http = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0),
             timeout=aiohttp.ClientTimeout(),
@@ -202,11 +230,28 @@ class AgentPool:
         """The start and the longest stall of each call that was open at the run's end."""
         self.stalls: list[StallTrace] = []
         self.program_indexes: dict[str, int] = {}
-        self.error_counts = Counter[str]()
+        self.errors: list[RequestError] = []
         self._restored_sessions: set[str] = set()
 
     def open_session(self, program: WorkloadProgram, _program_id: str) -> "Agent":
         return Agent(self, program)
+
+    def sample_relay(self, parts: list[bytes], is_first: bool) -> None:
+        """Send every `RELAYED_CALL_INTERVAL`th body through the relay too, until a zone's loss."""
+        is_complete = time.time() < self.run.start_at + (self.run.loss_s or math.inf)
+        if is_complete and not next(self._call_counter) % RELAYED_CALL_INTERVAL:
+            self.relay_tasks.add(task := asyncio.create_task(self._relay_body(parts, is_first)))
+            task.add_done_callback(self.relay_tasks.discard)
+
+    async def _relay_body(self, parts: list[bytes], is_first: bool) -> None:
+        url, started_at = f"{self.url}/relay/{'whole' if is_first else 'delta'}/0", time.time()
+        with suppress(aiohttp.ClientError, OSError):
+            async with self.http.post(url, data=b",".join(parts)) as response:
+                durations_s = await response.json()
+            started_s, total_s = started_at - self.run.start_at, time.time() - started_at
+            self.relay_records.append(
+                RelayRecord(started_s, float(is_first), total_s, *durations_s)
+            )
 
     def take_context_loss(self, session: str) -> bool:
         """Return whether this is the first call of a session whose context was in the lost zone."""
@@ -246,6 +291,7 @@ class Agent:
         parts[-1] += tail
         pool, started_s, now = self._pool, time.time() - self._pool.run.start_at, time.monotonic()
         progress = _Progress(now - started_s, now, now)
+        pool.sample_relay(parts, call.parent is None)
         try:
             retry_count = 0
             while not (events := await self._send_request(call, parts, retry_count, progress)):
@@ -274,6 +320,8 @@ class Agent:
             stall.attempt_times_s = (bound_s - timing.shard_queue_s, bound_s, arrival_s, token_s)
             stall.engine, stall.max_wait_s = timing.engine, timing.max_wait_s
         pool.stalls += progress.stalls
+        if trace_id := get_trace_id(progress.requests[-1].call_id):
+            pool.trace_ids[len(pool.records) // len(CallRecord._fields)] = trace_id
         pool.records.extend(
             CallRecord(
                 started_s,
@@ -352,26 +400,31 @@ class Agent:
         chunks, key = [], None
         progress.requests.append(trace := RequestTrace(progress.get_run_time_s()))
 
-        def record_error(error: str) -> None:
-            pool.error_counts[error] += 1
-            trace.ended_s, trace.outcome = progress.get_run_time_s(), error
+        def record_error(code: str, message: object) -> None:
+            trace.ended_s, trace.outcome = progress.get_run_time_s(), code
+            times_s = (trace.ended_s, trace.ended_s - trace.sent_s)
+            pool.errors.append(
+                RequestError(*times_s, code, str(message), self._session, trace.call_id)
+            )
 
         try:
-            async with pool.http.post(pool.url, data=b",".join(parts), headers=headers) as response:
+            url = f"{pool.url}/v1/chat/completions"
+            async with pool.http.post(url, data=b",".join(parts), headers=headers) as response:
                 if response.status != 200:
-                    record_error(f"HTTP {response.status}")
+                    retry_after_s = float(response.headers.get("Retry-After", 1))
+                    error = build_api_error(response.status, await response.read(), retry_after_s)
+                    record_error(f"{response.status} {error.code}", error)
                     if response.status >= 500:
                         return None
-                    retry_after_s = float(response.headers.get("Retry-After", 1))
-                    raise build_api_error(response.status, await response.read(), retry_after_s)
+                    raise error
                 key = self._record_submission(call, response, sent_at)
                 trace.call_id = key[-1]
                 async for chunk in response.content.iter_any():
                     chunks.append(chunk)
                     if b'{"content":' in chunk:
                         progress.record_text()
-        except (aiohttp.ClientError, OSError) as error:
-            record_error(type(error).__name__)
+        except (aiohttp.ClientError, OSError) as failure:
+            record_error(f"{'200' if key else 'no status'} {type(failure).__name__}", failure)
         except asyncio.CancelledError:
             if key is not None:
                 pool.history.write(Abandoned(time.time(), *key))
@@ -381,7 +434,7 @@ class Agent:
         lines = b"".join(chunks).split(b"\n\n")[:-1]
         events = [_decode_event(line[6:]) for line in lines if line.startswith(b"data: {")]
         if error_event := events and events[-1].error:
-            record_error(str(error_event.get("code")))
+            record_error(f"200 {error_event.get('code')}", error_event.get("message"))
         is_complete = not error_event and lines[-1:] == [b"data: [DONE]"]
         digest = compute_digest(_join_deltas(events)[0])
         pool.history.write(Streamed(time.time(), *key, digest, is_complete))

@@ -82,6 +82,17 @@ def reread_worker(layout: Layout, run: Run, index: int, directory: Path) -> None
         uvloop.run(reread_tenants([urls[index % len(urls)]], history_path, history))
 
 
+def select_program_lines(paths: list[Path], program_ids: set[str]) -> bytes:
+    """Return each line about one of the programs, after the name of its file."""
+    pattern = re.compile(rb'"program_id": ?"([^"]*)"')
+    return b"".join(
+        b"%b %b" % (path.name.encode(), line)
+        for path in (paths if program_ids else ())
+        for line in path.read_bytes().splitlines(keepends=True)
+        if (match := pattern.search(line)) and match[1].decode() in program_ids
+    )
+
+
 def check_worker(layout: Layout, run: Run, index: int, directory: Path) -> None:
     name = f"{run.name}-{index}"
     ledger_directory = directory / f"evidence-{name}"
@@ -91,3 +102,6 @@ def check_worker(layout: Layout, run: Run, index: int, directory: Path) -> None:
     paths = [directory / f"{kind}-{name}.jsonl" for kind in ("history", "reread")]
     verdict = check_evidence(load_evidence(paths, [ledger_directory], MAX_CLOCK_SKEW_S))
     (directory / "shared" / f"check-{name}.json").write_bytes(msgspec.json.encode(verdict))
+    program_ids = {violation.program_id for violation in verdict.violations}
+    evidence = select_program_lines([*paths, *ledger_directory.iterdir()], program_ids)
+    (directory / "shared" / f"evidence-{name}.txt").write_bytes(evidence)

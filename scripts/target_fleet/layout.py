@@ -22,6 +22,7 @@ MODEL_SHARES = {"large": 0.6, "medium": 0.25, "small": 0.15}
 GOLDEN_RATIO = (5**0.5 - 1) / 2
 FILE_PORT, PROXY_PORTS = 7001, (7002, 7003)
 """A call takes four file descriptors of its proxy, so each client machine has two proxies."""
+RELAY_PORT = 7004
 FIRST_SCHEDULER_PORT, FIRST_GATEWAY_PORT, FIRST_READINESS_PORT = 7100, 7400, 7700
 FIRST_STORE_PORT, FIRST_SERVER_PORT = 8000, 10_000
 

@@ -25,7 +25,7 @@ from plas.bench.workload import write_workload
 from plas.protocol.settings import PolicySettings
 from plas.runtime.garbage_collection import configure_garbage_collector, retain_free_heap
 from scripts.scale_out.load import MIN_OBSERVABLE_SLOWDOWN
-from scripts.target_fleet.agent import AgentPool
+from scripts.target_fleet.agent import AgentPool, RelayRecord, RequestError
 from scripts.target_fleet.layout import PROXY_PORTS, ZONE_COUNT, Layout
 from scripts.target_fleet.servers import PRESET
 from scripts.target_fleet.stalls import StallTrace
@@ -50,7 +50,9 @@ class WorkerResult(msgspec.Struct):
     stalls: list[StallTrace]
     short_programs: dict[int, ShortProgram]
     """By `CallRecord.program_index`."""
-    error_counts: dict[str, int]
+    request_errors: list[RequestError]
+    relay_records: list[RelayRecord]
+    trace_ids: dict[int, str]
     program_errors: list[str]
     rejected_program_count: int
     peak_live_program_count: int
@@ -87,8 +89,7 @@ async def replay_share(layout: Layout, run: Run, index: int, directory: Path) ->
         bound_s = policy.get_progress_bound_s()
         history.write(Bounds(1.0, bound_s, policy.grant_us, policy.promotion_threshold_s))
         port = PROXY_PORTS[index // len(layout.clients) % len(PROXY_PORTS)]
-        url = f"http://{layout.host}:{port}/v1/chat/completions"
-        pool = AgentPool(url, run, idle_times_s, history)
+        pool = AgentPool(f"http://{layout.host}:{port}", run, idle_times_s, history)
         started_at = time.monotonic() + run.start_at - time.time()
         worker = ReplayWorker(job, cast(Driver, pool), started_at)
         task = asyncio.create_task(worker.run_programs(iter(programs)))
@@ -110,7 +111,9 @@ async def replay_share(layout: Layout, run: Run, index: int, directory: Path) ->
             pool.program_indexes[key]: item
             for key, item in select_short_programs(outcomes, run, 0.0).items()
         },
-        pool.error_counts,
+        pool.errors,
+        pool.relay_records,
+        pool.trace_ids,
         errors,
         sum(outcome.refusal_count > 0 for outcome in outcomes),
         live_count,

@@ -14,22 +14,36 @@ from plas.deploy.data_directory import CONFIG_FILE
 from plas.launcher.cluster import watch_for_stop
 from plas.runtime.children import PLAS_COMMAND, spawn_child
 from plas.runtime.huge_pages import GLIBC_ENVIRONMENT
-from scripts.target_fleet.layout import PROXY_PORTS, Layout
+from scripts.target_fleet.layout import PROXY_PORTS, RELAY_PORT, Layout
 
 PROXY_CONFIG_PATH = Path(__file__).parents[2] / "deploy" / "haproxy.cfg"
 SAMPLES_FILE = "samples.jsonl"
 SAMPLE_INTERVAL_S = 5
 POLL_INTERVAL_S = 0.25
+LOG_OPTIONS = "    log global\n    option httplog\n    option dontlog-normal\n"
+RELAY_RULE = "    use_backend relay if { path_beg /relay/ }\n"
 PROCESS_FIELDS = ("user_s", "system_s", "core_wait_s", "written_bytes", "memory_bytes")
 
 
 def build_proxy_config(layout: Layout, port: int) -> str:
-    """Return the supplied configuration with the fleet's gateways, and without TLS."""
+    """Return the supplied configuration with the fleet's gateways, and without TLS.
+
+    It also logs failed requests, and passes the relay's requests to the gateways' machines.
+    """
     text = re.sub(r"    (user|group) haproxy\n", "", PROXY_CONFIG_PATH.read_text())
     text = re.sub(r"bind :443.*", f"bind {layout.host}:{port}", text)
     # Without `maxconn`, HAProxy takes as many connections as the limit on open files allows.
     text = re.sub(r"maxconn \d+", "nbthread 2", text)
     text = text.replace("abns@plas", f"abns@{layout.host}-{port}")
+    relays = "".join(
+        f"    server relay-{index} {host}:{RELAY_PORT}\n"
+        for index, host in enumerate(layout.gateways)
+    )
+    text = text.replace("\nglobal\n", "\nglobal\n    log stdout format iso local0\n")
+    text = text.replace(
+        "\nfrontend site\n", f"\nbackend relay\n{relays}\nfrontend site\n{LOG_OPTIONS}"
+    )
+    text = text.replace("\nbackend plas\n", f"\n{RELAY_RULE}\nbackend plas\n    log global\n")
 
     def repeat_lines(match: re.Match[str]) -> str:
         return "".join(
@@ -46,11 +60,16 @@ def list_commands(
     layout: Layout, directory: Path, store_directory: Path
 ) -> dict[str, list[object]]:
     """Return the command of each process. A name is the role, a hyphen and a number."""
-    commands: dict[str, list[object]] = {}
+    commands: dict[str, list[object]] = {
+        "relay-0": [sys.executable, "-m", "scripts.target_fleet.relay", directory]
+    }
 
     def add_node(role: str, number: int, cell: int, *options: object) -> None:
         config_options = ["--config", directory / CONFIG_FILE, "--cell", cell]
-        commands[f"{role}-{number}"] = [*PLAS_COMMAND, role, *config_options, *options]
+        trace_path = directory / "shared" / f"trace-{role}-{number}.jsonl"
+        traced_command = (sys.executable, "-m", "scripts.target_fleet.tracing", trace_path)
+        program = PLAS_COMMAND if role == "store" else traced_command
+        commands[f"{role}-{number}"] = [*program, role, *config_options, *options]
 
     for cell in range(layout.cell_count):
         for member in layout.list_store_members(cell):
@@ -66,6 +85,7 @@ def list_commands(
             ports = range(host.first_server_port, host.first_server_port + len(host.models))
             commands[f"servers-{host.port}"] = [
                 *(sys.executable, "-m", "scripts.target_fleet.servers"),
+                directory / "shared" / f"trace-servers-{host.port}.jsonl",
                 *(ports[0], layout.server_speed, *host.models),
             ]
             add_node(

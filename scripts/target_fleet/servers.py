@@ -3,11 +3,12 @@
 No process holds that store. The last message of a prompt starts with a `Directive`, in which the
 load generator states what the store would have. To plas, that is ordinary text.
 
-`python -m scripts.target_fleet.servers FIRST_PORT SPEED MODEL...` runs one server per model name.
+Usage, with one server per model name: `python -m MODULE TRACE_FILE FIRST_PORT SPEED MODEL...`.
 """
 
 import sys
 import time
+from pathlib import Path
 from typing import NamedTuple, Self
 
 import uvloop
@@ -23,6 +24,7 @@ from plas.protocol.cost_model import ENGINE_PRESETS, HOST_TIER_PRESETS
 from plas.protocol.engines import Dispatch, EngineSpec, Finished
 from plas.protocol.segments import BYTES_PER_TOKEN
 from plas.runtime.garbage_collection import configure_garbage_collector, retain_free_heap
+from scripts.target_fleet.tracing import Tracer, hook_event_loop
 
 PRESET = "shared-cache-ssd"
 TOOL_NAME = "sh"
@@ -135,4 +137,6 @@ async def run_servers(first_port: int, speed: float, models: list[str]) -> None:
 
 
 if __name__ == "__main__":
-    uvloop.run(run_servers(int(sys.argv[1]), float(sys.argv[2]), sys.argv[3:]))
+    hook_event_loop(tracer := Tracer(Path(sys.argv[1])))
+    tracer.has_load.set()
+    uvloop.run(run_servers(int(sys.argv[2]), float(sys.argv[3]), sys.argv[4:]))

@@ -1,5 +1,6 @@
 """Combines the samples, calls and verdicts of all machines."""
 
+import itertools
 import json
 from collections import Counter, defaultdict
 from collections.abc import Sequence
@@ -11,7 +12,8 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
-from scripts.target_fleet.agent import CallRecord
+from scripts.target_fleet import hops
+from scripts.target_fleet.agent import CallRecord, RelayRecord, RequestError
 from scripts.target_fleet.check import fetch_file
 from scripts.target_fleet.layout import MODEL_SHARES, Layout
 from scripts.target_fleet.load import ShortProgram, WorkerResult
@@ -21,6 +23,7 @@ from scripts.target_fleet.workload import Run
 
 PLAS_ROLES = ("gateway", "scheduler", "engine", "store")
 TIMELINE_INTERVAL_S = 30
+PERCENTILES = (0.5, 0.9, 0.99)
 TRAIT_FIELDS = ("is_first", "prompt_tokens", "cached_tokens", "output_tokens")
 
 Sample = dict[str, Any]
@@ -141,9 +144,103 @@ def summarize_slow_programs(results: list[WorkerResult], calls: list[np.ndarray]
             for index, (_, alone_s, completion_s) in result.short_programs.items()
             if completion_s < np.inf
         ]
-    slowest = sorted(rows)[-len(rows) // 100 :]
+    slowest = sorted(rows)[-len(rows) // 100 :] or [[0.0] * (2 + len(phases))]
     names = ("slowdown", "alone_s", *phases)
     return dict(zip(names, np.mean(slowest, 0).round(2).tolist(), strict=True))
+
+
+def summarize_hops(rows: list[dict[str, float]]) -> Sample:
+    """Return by hop its p50, p90 and p99, and its mean in the 1% of calls with the longest path."""
+    columns = {name: np.array([row[name] for row in rows]) for name in (rows[0] if rows else ())}
+    own_s, path_s = sum(columns.get(name, 0) for name in hops.OWN_HOPS), sum(columns.values())
+    columns |= {"own": own_s, "transit": path_s - own_s, "path": path_s} if rows else {}
+    return {"calls": len(rows)} | {
+        name: [
+            *list_quantiles(values, PERCENTILES),
+            round(values[path_s >= np.quantile(path_s, 0.99)].mean(), 4),
+        ]
+        for name, values in columns.items()
+    }
+
+
+def summarize_relay(records: list[RelayRecord]) -> Sample:
+    relay = RelayRecord(*np.reshape(records, (-1, len(RelayRecord._fields))).T)
+    durations_s = {
+        "client_to_gateway": relay.total_s - relay.gateway_round_trip_s,
+        "gateway_to_scheduler": relay.gateway_round_trip_s - relay.scheduler_round_trip_s,
+        "scheduler_to_server": relay.scheduler_round_trip_s,
+        "total": relay.total_s,
+    }
+    return {name: list_quantiles(values, PERCENTILES) for name, values in durations_s.items()}
+
+
+def summarize_path(
+    layout: Layout,
+    run: Run,
+    results: list[WorkerResult],
+    calls_by_worker: list[np.ndarray],
+    window_s: tuple[float, float],
+) -> Sample:
+    """Correct each `server_arrival_s` for the clocks, and divide the path in the window."""
+    offsets = hops.fetch_clock_offsets(layout)
+    start_at, end_at = run.start_at + window_s[0], run.start_at + window_s[1]
+    traces = hops.fetch_traces(layout, start_at, run.start_at + run.duration_s + 2)
+    timelines, rows, short_rows = hops.build_timelines(traces, offsets), ([], []), []
+    for index, (result, calls) in enumerate(zip(results, calls_by_worker, strict=True)):
+        columns = CallRecord(*calls.T)
+        times_s = run.start_at + columns.started_s.astype(float)
+        client_offsets_s = offsets[layout.clients[index % len(layout.clients)]](times_s)
+        columns.server_arrival_s[:] += client_offsets_s
+        for host in layout.list_engine_hosts():
+            is_served = columns.host_port == host.port
+            columns.server_arrival_s[is_served] -= offsets[host.host](times_s[is_served])
+        for row, trace_id in result.trace_ids.items():
+            call, started_at = (
+                CallRecord(*calls[row].tolist()),
+                times_s[row] - client_offsets_s[row],
+            )
+            is_selected = start_at <= started_at < end_at and not call.retry_count
+            if is_selected and (parts := hops.divide_path(call, started_at, timelines[trace_id])):
+                rows[int(call.is_first)].append(parts)
+                if call.program_index in result.short_programs:
+                    short_rows.append(parts)
+    relayed = [r for x in results for r in x.relay_records if window_s[0] <= r[0] < window_s[1]]
+    return {
+        "hops": {
+            "all": summarize_hops(rows[0] + rows[1]),
+            "first": summarize_hops(rows[1]),
+            "short": summarize_hops(short_rows),
+        },
+        "relay": {
+            "all": summarize_relay(relayed),
+            "first": summarize_relay([record for record in relayed if record.is_first]),
+        },
+        "processes": hops.summarize_processes(
+            {key: [r for r in records if r.time_s <= end_at] for key, records in traces.items()}
+        ),
+    }
+
+
+def summarize_errors(errors: list[RequestError]) -> Sample:
+    errors_by_code = defaultdict[str, list[RequestError]](list)
+    for error in errors:
+        errors_by_code[error.code].append(error)
+    return {
+        code: {
+            "count": len(items),
+            "time_s_min_p50_max": list_quantiles([item.time_s for item in items], (0, 0.5, 1)),
+            "duration_s_p50_p90_max": list_quantiles([item.duration_s for item in items]),
+            "messages": Counter(item.message for item in items).most_common(3),
+        }
+        for code, items in errors_by_code.items()
+    }
+
+
+def list_programs_without_path(result: WorkerResult, calls: np.ndarray) -> list[ShortProgram]:
+    call, count = CallRecord(*calls.T), max(result.short_programs, default=0) + 1
+    path_s = call.total_s - call.server_total_s - call.shard_queue_s
+    sums_s = np.bincount(call.program_index.astype(int), path_s, count)
+    return [(*item[:2], item[2] - sums_s[index]) for index, item in result.short_programs.items()]
 
 
 def summarize_simulation(
@@ -192,9 +289,10 @@ def summarize_run(layout: Layout, run: Run, start_s: float, end_s: float) -> Sam
     files = fetch_worker_files(layout, f"load-{run.name}-{{}}.msgpack")
     results = [msgspec.msgpack.decode(data, type=WorkerResult) for data in files]
     calls_by_worker = [
-        np.frombuffer(result.calls, np.float32).reshape(-1, len(CallRecord._fields))
+        np.frombuffer(result.calls, np.float32).reshape(-1, len(CallRecord._fields)).copy()
         for result in results
     ]
+    path_summary = summarize_path(layout, run, results, calls_by_worker, (start_s, end_s))
     calls = np.concatenate(calls_by_worker)
     call = CallRecord(*calls.T)
     ended_s, programs = (
@@ -227,10 +325,15 @@ def summarize_run(layout: Layout, run: Run, start_s: float, end_s: float) -> Sam
         "rejected_programs": sum(result.rejected_program_count for result in results),
         "failed_programs": sum(len(result.program_errors) for result in results),
         "program_errors": [error for result in results for error in result.program_errors][:5],
-        "request_errors": sum((Counter(result.error_counts) for result in results), Counter()),
+        "request_errors": summarize_errors(
+            [e for result in results for e in result.request_errors]
+        ),
         "unreachable_machines": [host for host in layout.list_hosts() if host not in samples],
         "exited_processes": [name for sample in last_samples for name in sample["exited"]],
         "short_slowdown": summarize_slowdowns(programs),
+        "short_slowdown_without_path": summarize_slowdowns(
+            [*itertools.chain(*map(list_programs_without_path, results, calls_by_worker))]
+        ),
         "short_slowdown_by_client": {
             host: summarize_slowdowns(
                 [
@@ -252,6 +355,7 @@ def summarize_run(layout: Layout, run: Run, start_s: float, end_s: float) -> Sam
             for index, host in enumerate(layout.clients)
         },
         "timeline": timeline,
+        **path_summary,
         **summarize_resources(samples, run.start_at + start_s, run.start_at + end_s),
         **summarize_calls(layout, calls[is_selected]),
     }

@@ -15,11 +15,14 @@ from plas.bench.workload import (
 )
 from plas.protocol.chat import ChatMessage, build_message_segment
 from plas.protocol.segments import count_tokens
-from scripts.target_fleet.agent import encode_turns
-from scripts.target_fleet.layout import MODEL_SHARES, ZONE_COUNT, Layout
+from scripts.target_fleet.agent import CallRecord, encode_turns
+from scripts.target_fleet.check import select_program_lines
+from scripts.target_fleet.hops import build_timelines, divide_path
+from scripts.target_fleet.layout import MODEL_SHARES, RELAY_PORT, ZONE_COUNT, Layout
 from scripts.target_fleet.machine import build_proxy_config
 from scripts.target_fleet.servers import DirectedStore, Directive
 from scripts.target_fleet.stalls import RequestTrace, StallTrace, divide_stall
+from scripts.target_fleet.tracing import TraceRecord
 from scripts.target_fleet.workload import RESUMED_SUFFIX, Run, list_live_programs, sample_programs
 
 HOSTS = [f"host{index}" for index in range(6)]
@@ -118,3 +121,49 @@ def test_store_loads_only_what_the_directive_states():
 def test_stall_is_divided_among_its_causes(sent_s, attempt_times_s, expected_parts_s):
     stall = StallTrace(90, 150, [RequestTrace(sent_s)], attempt_times_s, max_wait_s=18)
     assert list(divide_stall(stall, loss_s=100).values()) == expected_parts_s
+
+
+def test_proxy_passes_only_the_relay_path_to_the_relays():
+    text = build_proxy_config(LAYOUT, 7002)
+    frontend = text.partition("\nfrontend site\n")[2].partition("\nbackend ")[0]
+    assert "use_backend relay if { path_beg /relay/ }" in frontend
+    assert "option dontlog-normal" in frontend
+    assert all(f" {host}:{RELAY_PORT}\n" in text for host in LAYOUT.gateways)
+
+
+def test_hops_of_a_resubmitted_call_do_not_depend_on_the_clocks():
+    events_by_name = {
+        "gateway-1": {"in.Request": [1], "out.Submit": [3, 10], "in.Error": [9]},
+        "scheduler-1": {"in.Submit": [4, 12], "out.Error": [8], "out.Dispatch": [120]},
+        "engine-1": {"in.Dispatch": [123], "out.Finished": [330]},
+    }
+    events_by_name["scheduler-1"] |= {"in.Finished": [331], "out.CallState": [338]}
+    events_by_name["gateway-1"]["in.CallState"] = [340]
+    traces, offsets = {}, {}
+    for offset_s, (name, times_by_label) in enumerate(events_by_name.items(), 7):
+        events = [("c", k, t + offset_s) for k, times in times_by_label.items() for t in times]
+        traces[name, name] = [TraceRecord(events=events)]
+        offsets[name] = lambda _, offset_s=offset_s: offset_s
+    call = CallRecord(*[0] * len(CallRecord._fields))._replace(
+        total_s=341, shard_queue_s=100, server_arrival_s=125, server_total_s=200
+    )
+    assert divide_path(call, 0, build_timelines(traces, offsets)["c"]) == {
+        "transit_request": 1,
+        "gateway": 3,
+        "transit_submits": 4,
+        "scheduler_before_dispatch": 12,
+        "transit_prompt": 0,
+        "earlier_attempts": 0,
+        "transit_dispatch": 3,
+        "host_before_server": 2,
+        "host_after_stream": 5,
+        "transit_result": 1,
+        "scheduler_result": 7,
+        "transit_call_state": 2,
+        "transit_response": 1,
+    }
+
+
+def test_evidence_has_only_the_lines_of_reported_programs(tmp_path):
+    (path := tmp_path / "ledger").write_text('{"program_id":"a"}\n{"program_id":"ab"}\n{}\n')
+    assert select_program_lines([path], {"a"}) == b'ledger {"program_id":"a"}\n'
