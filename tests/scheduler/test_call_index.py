@@ -4,8 +4,11 @@ import random
 from collections import deque
 
 import pytest
+from msgspec.structs import replace
 
+from plas.gateway.compatible.programs import build_successor_id
 from plas.protocol import calls
+from plas.protocol.call_keys import compute_call_digest
 from plas.protocol.engines import Dispatch
 from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
@@ -116,6 +119,43 @@ def test_first_sends_to_a_live_program_cost_no_read_and_no_row(harness):
     send_to_first(harness, calls.FinishProgram)
     assert [len(keys) for batch in batches for _, keys in batch.call_keys] == [4 * 16]
     assert len(harness.shard.call_index) == 0
+
+
+def name_successor(call_id):
+    return build_successor_id("root", compute_call_digest(call_id))
+
+
+@pytest.mark.parametrize("fields", [{}, {"alias": b"root", "is_session_alias": True}])
+def test_proxied_follow_ups_to_a_new_successor_cost_no_read(harness, fields):
+    submit(harness, program_id := name_successor("c0"), "c0", **fields)
+    harness.host.complete_next()
+    batches = harness.record_batches()
+    submit(harness, program_id, "c1", **fields)
+    harness.host.complete_next()
+    assert not any(batch.reads for batch in batches)
+    assert submit(harness, program_id, "c1", **fields).call.status == "completed"
+    assert harness.shard.counters.calls_admitted == 2
+
+
+@pytest.mark.parametrize("event", [None, "takeover", "eviction"])
+def test_resend_finds_the_successor_of_a_program_that_was_full(harness, event):
+    harness.shard.set_limits(replace(harness.shard.limits, pending_calls_per_program=1))
+    submit(harness, program_id := name_successor("c0"), "c0")
+    assert submit(harness, program_id, "c1").code == "too_many_pending_calls"
+    harness.host.complete_next()
+    submit(harness, name_successor("c1"), "c1", ends_program=True)
+    harness.host.complete_next()
+    if event:
+        EVENTS[event](harness)
+        submit(harness, program_id, "c2")
+    assert submit(harness, program_id, "c1").program_id == name_successor("c1")
+
+
+def test_resend_finds_a_call_from_before_the_program_that_it_names(harness):
+    submit(harness, name_successor("c0"), "c0", ends_program=True)
+    harness.host.complete_next()
+    submit(harness, "root", "c1")
+    assert submit(harness, "root", "c0").program_id == name_successor("c0")
 
 
 @pytest.mark.parametrize("seed", range(40))

@@ -177,7 +177,7 @@ def test_call_joins_no_program_whose_root_its_resubmission_could_not_name(harnes
     session = {"alias": b"second", "is_session_alias": True}
     submit(harness, "first", "follow-up", **session)
     harness.host.complete_next()
-    assert submit(harness, "second", "next", **session).program_id == "second"
+    assert submit(harness, "second~plas-1", "next", **session).program_id == "second~plas-1"
 
 
 def continue_reply(harness, call_id):

@@ -60,6 +60,8 @@ class CallIndex:
         self._slot_maps = slot_maps
         self._program_keys: dict[bytes, str] = {}
         """The entries whose rows may be missing from the results of reads in flight."""
+        self._exclusive_versions: dict[str, int] = {}
+        """By exclusive program, the version of the slot map at its start. See `is_exclusive`."""
 
     def __len__(self) -> int:
         return len(self._program_keys)
@@ -84,6 +86,34 @@ class CallIndex:
                 return program_key
         return None
 
+    def is_exclusive(self, program: Program, request: Submit) -> bool:
+        """Return whether no other program can have admitted the call of `request`.
+
+        Only a successor's own first call can name it before it exists. A later call without an ID
+        that names it reaches another program only after a refusal or through a resize. So no read
+        is needed while the successor has been in memory since its start, without either of these.
+        """
+        if self._exclusive_versions.get(program.key) != self._get_map_version():
+            return False
+        # With any other alias, a shard's error can have led the gateway to `program`.
+        own_aliases = (b"", call_keys.get_root(program.program_id).encode())
+        has_own_alias = request.alias == program.record.session_alias in own_aliases
+        return has_own_alias and bool(request.retry_key)
+
+    def record_start(self, program: Program, request: Submit) -> None:
+        """Call this when `program` admits its first call."""
+        is_resizing = self._slot_maps is not None and self._slot_maps.current.resize is not None
+        is_successor = call_keys.list_first_digests(program.key) == [get_call_digest(request)]
+        if is_successor and not is_resizing:
+            self._exclusive_versions[program.key] = self._get_map_version()
+
+    def record_refusal(self, program: Program) -> None:
+        """Call this when `program` refuses a call, which a successor can then admit."""
+        self._exclusive_versions.pop(program.key, None)
+
+    def _get_map_version(self) -> int:
+        return self._slot_maps.current.version if self._slot_maps else 0
+
     def add_calls(self, program: Program, digests: Iterable[bytes]) -> None:
         for key in build_call_keys(program.key, digests):
             if key not in self._program_keys:
@@ -91,7 +121,8 @@ class CallIndex:
                 program.unstored_call_keys.append(key)
 
     def store_calls(self, program: Program) -> None:
-        """Write the rows of the program's new entries in the next commit."""
+        """Write the rows of the program's new entries in the next commit, as it leaves memory."""
+        self._exclusive_versions.pop(program.key, None)
         if program.unstored_call_keys:
             self._commits.add_call_keys(program.key, program.unstored_call_keys)
             program.unstored_call_keys = []

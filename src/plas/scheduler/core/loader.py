@@ -97,14 +97,13 @@ class ProgramLoader:
             return
         key = build_program_key(request.tenant, request.program_id)
         program = self._programs.live.get(key)
-        is_indexed = type(request) is Submit and request.is_inferred and not request.is_first_send
         if type(request) is Unsubscribe:  # It applies at once, and again behind its request.
             self._unsubscribe(peer, request, now)
             if key in self.loading:
                 self.loading[key].append((peer, request, ()))
         elif key in self.loading:
             self.loading[key].append((peer, request, list_call_keys(key, request)))
-        elif program is not None and not is_indexed and type(request) not in _DELETION_TYPES:
+        elif program is not None and not self._needs_read(program, request):
             self._serve_request(peer, request, program, now)
         else:
             queued = (peer, request, list_call_keys(key, request))
@@ -123,6 +122,12 @@ class ProgramLoader:
         self._indexed_keys = {ids: key for ids, key in self._indexed_keys.items() if ids[0] != peer}
         for program in self._waiters.remove_peer(peer, is_silent, now):
             self._programs.forget_if_unused(program)
+
+    def _needs_read(self, program: Program, request: ProgramRequest) -> bool:
+        """`program` is the live one that `request` names."""
+        if type(request) is Submit and request.is_inferred and not request.is_first_send:
+            return not self._call_index.is_exclusive(program, request)
+        return type(request) in _DELETION_TYPES
 
     def _unsubscribe(self, peer: int, request: Unsubscribe, now: float) -> None:
         if (key := self._indexed_keys.pop((peer, request.request_id), "")) in self.loading:
