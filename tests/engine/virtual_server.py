@@ -3,6 +3,7 @@
 import asyncio
 import json
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import msgspec
 
@@ -46,7 +47,7 @@ class VirtualServer(Simulation):
         self.model_names = ["m"]
         self.report_load = None
         """Returns the body of the route that reports the server's load."""
-        self.canary_times, self.request_times = [], []
+        self.canary_times, self.request_times, self.probe_times = [], [], []
         self.responses = []
         """A future for each request of a call, which takes a `Chunk` or an exception."""
         self.decoding_indexes = set()
@@ -57,6 +58,10 @@ class VirtualServer(Simulation):
         self.has_other_engines = lambda _engine: has_other_engines
         self._process = Process(self, "host").start(self._serve())
         self.run_for(TICK_S)
+
+    def run_for(self, duration_s):
+        with patch("plas.runtime.timers.get_unix_offset_s", float):  # It differs between machines.
+            super().run_for(duration_s)
 
     def dispatch_call(
         self, attempt_id, text="task", max_tokens=50_000, is_streaming=False, **fields
@@ -104,6 +109,7 @@ class VirtualServer(Simulation):
             if self.report_load is None:
                 raise ServerError("HTTP 404", 404)
             return self.report_load().encode()
+        self.probe_times.append(self.now)
         if self.list_behavior == HANG:
             await asyncio.sleep(3.0)
             raise ServerError("no answer") from TimeoutError()

@@ -14,12 +14,13 @@ from plas.runtime.config import ClusterConfig
 from plas.runtime.directory import Directory, MapRequest
 from plas.runtime.models import is_config_applied
 from plas.runtime.supervision import start_background_task
+from plas.runtime.timers import sleep_aligned
 
 # Heartbeats between all gateways and all cells would grow with the square of the fleet.
 IDLE_CELL_TIMEOUT_S = 60.0
 MAP_SEARCH_INTERVAL_S = 1.0
 RETENTION_LINK_INTERVAL_S = 1.0
-MODEL_TABLE_INTERVAL_S = 0.1
+MODEL_TABLE_INTERVAL_S = 0.125
 
 
 class CellLink:
@@ -160,7 +161,7 @@ class CellLinks:
     async def _find_map(self) -> None:
         """Ask one other cell for the slot map while no cell of it answers: all may be retired."""
         for cell in itertools.count(self.own_cell + 1):
-            await asyncio.sleep(MAP_SEARCH_INTERVAL_S)
+            await sleep_aligned(MAP_SEARCH_INTERVAL_S)
             cell %= len(self.config.cells)
             links = (link for c, link in self._links.items() if c in self._slot_maps.current.cells)
             is_connected = any(link.directory.is_connected() for link in links)
@@ -185,7 +186,7 @@ class CellLinks:
             if self.config is not applied_config:
                 self.use_link(deciding_cell)
                 applied_config = self.config if is_config_applied(table, self.config) else None
-            await asyncio.sleep(MODEL_TABLE_INTERVAL_S)
+            await sleep_aligned(MODEL_TABLE_INTERVAL_S)
 
     async def _keep_retention_links(self) -> None:
         """Stay connected to the next cells, up to the first one that has a gateway of its own.
@@ -200,7 +201,7 @@ class CellLinks:
                     for owner in self.use_link(cell).directory.owners
                 ):
                     break
-            await asyncio.sleep(RETENTION_LINK_INTERVAL_S)
+            await sleep_aligned(RETENTION_LINK_INTERVAL_S)
 
     async def _close_idle_links(self) -> None:
         while True:

@@ -16,6 +16,8 @@ IDLE_ITERATION_COUNT = 2
 
 async def pace_event_loop(get_event_count: Callable[[], int], max_pause_s: float) -> None:
     """Block the loop for a moment whenever it is idle. Runs until cancelled."""
+    if not max_pause_s:
+        await asyncio.Event().wait()
     pause_s = 0.0
     while True:
         initial_count, initial_cpu_s = get_event_count(), time.thread_time()

@@ -21,6 +21,7 @@ from plas.runtime.security import (
     renew_credentials,
 )
 from plas.runtime.supervision import start_background_task
+from plas.runtime.timers import compute_aligned_delay_s
 
 RESTART_KEYS = (
     "secret",
@@ -163,7 +164,7 @@ def start_reloading(
         report_status(started_at, message)
 
     def poll_files() -> None:
-        loop.call_later(POLL_INTERVAL_S, poll_files)
+        loop.call_later(compute_aligned_delay_s(POLL_INTERVAL_S), poll_files)
         if watcher.poll_change():
             reload_config(is_requested=False)
 

@@ -1,7 +1,7 @@
 """Detects that a store has lost what it acknowledged, and stops the cell."""
 
 import asyncio
-from collections.abc import Awaitable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from typing import NoReturn, TypeVar
 
@@ -54,6 +54,8 @@ class RollbackDetector:
 
     def __init__(self, store: Store, has_other_cells: bool = False) -> None:
         """With other cells, their slot map tells whether an empty store has lost its data."""
+        self.on_new_epoch: Callable[[], None] = lambda: None
+        """Follows each rise of an epoch in `list_positions`."""
         self._recovery_version = 0
         self._store = store
         self._has_other_cells = has_other_cells
@@ -200,7 +202,10 @@ class RollbackDetector:
         return outcomes if is_in_order else None
 
     def _confirm_position(self, shard: int, epoch: int, commit_number: int) -> None:
-        self._positions[shard] = _merge(self._positions.get(shard, (0, 0)), (epoch, commit_number))
+        known = self._positions.get(shard, (0, 0))
+        self._positions[shard] = _merge(known, (epoch, commit_number))
+        if epoch > known[0]:
+            self.on_new_epoch()
 
 
 def _describe_loss(shard: int, lost: Position) -> str:

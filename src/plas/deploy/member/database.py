@@ -8,6 +8,7 @@ import signal
 import sys
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 from subprocess import PIPE, STDOUT
 from typing import Any
@@ -45,7 +46,9 @@ _FATAL_DAMAGE_PATTERN = re.compile(
 _CONTROL_FILE_DAMAGE_PATTERN = re.compile(
     rb'CRC checksum does not match|pg_control": read \d+ of \d+'
 )
-_STATUS_QUERY = f"""
+# Planning takes several times as long as running it. A replication connection has only this syntax.
+_STATUS_PREPARATION = f"""
+PREPARE read_status AS
 SELECT pg_is_in_recovery() AS is_standby,
     date_part('epoch', pg_postmaster_start_time()) AS started_at,
     current_setting('synchronous_standby_names') AS standby_names,
@@ -163,6 +166,8 @@ class Database:
         """
         while True:
             await asyncio.sleep(TICK_S)
+            if self._connection is not None:
+                continue  # PostgreSQL runs, so no base backup arrives.
             with suppress(OSError):
                 status = self.read_directory_status()
                 if status.state == "copying" and not status.system_id:  # pg_control arrives last.
@@ -308,8 +313,9 @@ class Database:
         try:
             if self._connection is None:
                 self._connection = await self._connect(self._context.member)
+                await self._connection.execute(_STATUS_PREPARATION)
             # In this order: the position is final only after the upstream is known.
-            [row] = await (await self._connection.execute(_STATUS_QUERY)).fetchall()
+            [row] = await (await self._connection.execute("EXECUTE read_status")).fetchall()
             [system_row] = await (await self._connection.execute("IDENTIFY_SYSTEM")).fetchall()
         except psycopg.Error:
             await self.close()
@@ -358,12 +364,17 @@ class Database:
         return promoted_at
 
     def _find_member_name(self, connection_string: str) -> str | None:
-        parameters = conninfo_to_dict(connection_string)
-        address = str(parameters.get("host")).lower(), parameters.get("port")
+        address = _parse_address(connection_string)
         for member in self._context.members.values():
             if (member.host.lower(), str(member.postgres_port)) == address:
                 return member.name
         return None
+
+
+@lru_cache(maxsize=8)
+def _parse_address(connection_string: str) -> tuple[str, object]:
+    parameters = conninfo_to_dict(connection_string)
+    return str(parameters.get("host")).lower(), parameters.get("port")
 
 
 def _parse_lsn(text: str) -> int:

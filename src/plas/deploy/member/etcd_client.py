@@ -13,6 +13,9 @@ REQUEST_TIMEOUT_S = 2.0
 CONFIRMATION_KEY = "confirmation"
 """Only written, since etcd serves a transaction without a write as a read."""
 
+RaftTerm = tuple[str | None, str | None, str | None]
+"""The IDs of the etcd cluster and of this member, and the term, which has at most one leader."""
+
 
 def _encode(text: str) -> str:
     return b64encode(text.encode()).decode()
@@ -32,6 +35,9 @@ class EtcdClient:
     def __init__(self, context: MemberContext) -> None:
         port = context.member.etcd_client_port
         self._http = create_http_client(context, port, REQUEST_TIMEOUT_S)
+        self._last_term: RaftTerm | None = None
+        self._follower_term: RaftTerm | None = None
+        """The last term in which another member was known to lead."""
 
     async def read_key(self, key: str) -> tuple[str | None, int]:
         """Return the value and the revision of `key`, or `None` and 0. It needs a quorum."""
@@ -79,10 +85,14 @@ class EtcdClient:
 
     async def yield_leadership(self, peer_url: str) -> None:
         """If this etcd is the Raft leader, make the member at `peer_url` the leader."""
-        status = await self._post("maintenance/status")
+        if self._last_term and self._last_term == self._follower_term:
+            return
+        earlier_term, status = self._last_term, await self._post("maintenance/status")
         if status.get("leader") == status["header"]["member_id"]:
             for member_id in await self._find_member_ids(peer_url):
                 await self._post("maintenance/transfer-leadership", targetID=member_id)
+        elif status.get("leader") and earlier_term == self._last_term:
+            self._follower_term = earlier_term
 
     async def close(self) -> None:
         await self._http.aclose()
@@ -98,4 +108,7 @@ class EtcdClient:
             raise MemberError(f"etcd request {path} failed: {error!r}") from error
         if response.is_error:
             raise MemberError(f"etcd request {path} failed: {response.text}")
-        return response.json()
+        reply = response.json()
+        header = reply.get("header", {})
+        self._last_term = header.get("cluster_id"), header.get("member_id"), header.get("raft_term")
+        return reply

@@ -63,6 +63,7 @@ async def run_process(
         context.write_private_file(service_path, f"[plas]\n{lines}".encode())
     environment |= {"PGSERVICEFILE": str(service_path), "PGSERVICE": "plas"}
     environment["HTTPS_PROXY"] = proxy_url
+    environment["GOMAXPROCS"] = "1"  # With more, each message wakes several threads of etcd.
     reaper = [sys.executable, "-P", "-m", "plas.deploy.member.reaper", str(os.getpid())]
     with (
         (context.log_directory / f"{name}.log").open("ab") as log_file,

@@ -130,6 +130,7 @@ class Enrolment:
         self._aborted_at = -math.inf
         self._task_group = asyncio.TaskGroup()
         self._is_stopped = asyncio.Event()
+        self._has_new_request = asyncio.Event()
         self._expects_isolation = asyncio.Event()
         """The host's file has API keys, or a call has come from a gateway that has them."""
         self.apply_config(config)
@@ -184,6 +185,8 @@ class Enrolment:
         self._start_operation(dispatch, self._load_conversation(dispatch))
 
     def send_request(self, dispatch: Dispatch, request: Request) -> None:
+        self._has_new_request.set()
+        self._breaker.end_idle_interval()
         self._start_operation(dispatch, self._send_request(dispatch, request))
 
     def count_prompt(self, command: CountPrompt) -> None:
@@ -231,6 +234,9 @@ class Enrolment:
         engine, clock = self.engine, self._host.clock
         tracker, tiers = LoadTracker(engine.requests, clock.time_scale), engine.spec.tiers
         while True:
+            if not (engine.requests.by_attempt or tracker.needs_load(clock.get_time())):
+                self._has_new_request.clear()
+                await self._has_new_request.wait()
             await asyncio.sleep(POLL_INTERVAL_S)
             now = clock.get_time()
             if tracker.needs_load(now) or engine.recomputes.can_exceed_cache(now):

@@ -42,12 +42,15 @@ from plas.engine.adapter.timeouts import (
     list_late_streams,
 )
 from plas.engine.host.server import EngineHost
-from plas.protocol.settings import STARTED_STREAM_TIMEOUT_S
+from plas.protocol.settings import HEARTBEAT_INTERVAL_S, STARTED_STREAM_TIMEOUT_S
+from plas.runtime.timers import compute_aligned_delay_s
 
 PROBE_INTERVAL_S = 0.5
 STREAMING_PROBE_INTERVAL_S = IDLE_TIMEOUT_S - 1.5 * PROBE_INTERVAL_S
 """Tokens show a server's health, so its probes only follow its models. Each costs about 0.4 ms, or
 a TLS handshake if its connection has timed out."""
+IDLE_PROBE_INTERVAL_S = 1.5
+"""For a server without requests. The fleet must know a new adapter within 2 s."""
 SILENCE_TIMEOUT_S = 2.0
 """Wall seconds without any work after which a server with a free slot gets a canary."""
 STALL_TIMEOUT_S = 8.0
@@ -90,6 +93,8 @@ class CircuitBreaker:
         self._listed_at = -math.inf
         """The start of the latest probe that has found the model."""
         self._has_failure = asyncio.Event()
+        self._idle_timeout: asyncio.Timeout | None = None
+        """Set during an `IDLE_PROBE_INTERVAL_S`."""
         self._check_result: asyncio.Future[bool] = asyncio.Future()
         self._model_probe = SharedProbe(self._fetch_model_list)
 
@@ -143,6 +148,13 @@ class CircuitBreaker:
             duration_s = error.retry_after_s * self._host.clock.time_scale
             self._host.update_engine(self._engine, partial(self._engine.back_off, duration_s))
 
+    def end_idle_interval(self) -> None:
+        """Call this for each new request, which the next check then follows as on a busy server."""
+        timeout, self._idle_timeout = self._idle_timeout, None
+        if timeout is not None and not timeout.expired():
+            due_at = asyncio.get_running_loop().time() + PROBE_INTERVAL_S
+            timeout.reschedule(min(due_at, timeout.when() or due_at))
+
     async def wait_for_fault(self) -> ServerError:
         """Return once a suspected server has no open request, or at the stall deadline."""
         while True:
@@ -177,12 +189,23 @@ class CircuitBreaker:
         self._stall_timeout_s *= 2  # The server can be slower than any measurement shows.
         return True
 
+    async def _wait_for_interval(self) -> None:
+        """Return early after a failure. Idle servers are probed in the wakeups for heartbeats."""
+        delay_s = PROBE_INTERVAL_S
+        if is_idle := not (self._requests.by_attempt or self._engine.is_suspected):
+            delay_s = compute_aligned_delay_s(IDLE_PROBE_INTERVAL_S, HEARTBEAT_INTERVAL_S)
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(delay_s) as timeout:
+                    self._idle_timeout = timeout if is_idle else None
+                    await self._has_failure.wait()
+        finally:
+            self._idle_timeout = None
+
     async def _wait_for_check_trigger(self) -> None:
         while True:
             started_at = self._host.clock.get_time()
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(PROBE_INTERVAL_S):
-                    await self._has_failure.wait()
+            await self._wait_for_interval()
             if self._has_failure.is_set() or self._engine.is_suspected:
                 return
             is_trusted = asyncio.get_running_loop().time() < self._trusted_until

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from typing import cast
 
 import msgspec
 import zmq
@@ -13,6 +14,8 @@ POLL_INTERVAL_S = 0.25
 """vLLM publishes once per step. Reading several batches at a time saves a wakeup for each."""
 MAX_BATCHES_PER_POLL = 1000
 MAX_BATCH_BYTES = 1 << 26
+POLLIN = int(zmq.POLLIN)
+"""An operation on ZeroMQ's own flag takes a microsecond."""
 
 logger = logging.getLogger(__name__)
 _decode_batch = msgspec.msgpack.Decoder(KvEventBatch).decode
@@ -32,6 +35,18 @@ async def receive_kv_events(endpoint: str, deliver: Callable[[list[KvEvent] | No
         deliver(None)
 
 
+async def _wait_for_message(socket: zmq.SyncSocket) -> None:
+    """The descriptor signals only changes since the last read of `zmq.EVENTS`."""
+    loop = asyncio.get_running_loop()
+    while not cast(int, socket.get(zmq.EVENTS)) & POLLIN:
+        is_readable, descriptor = asyncio.Event(), socket.fileno()
+        loop.add_reader(descriptor, is_readable.set)
+        try:
+            await is_readable.wait()
+        finally:
+            loop.remove_reader(descriptor)
+
+
 async def _read_events(endpoint: str, deliver: Callable[[list[KvEvent] | None], None]) -> None:
     context: zmq.SyncContext = zmq.Context.instance()
     with context.socket(zmq.SUB) as socket:
@@ -44,6 +59,7 @@ async def _read_events(endpoint: str, deliver: Callable[[list[KvEvent] | None], 
         expected_number = 0
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
+            await _wait_for_message(socket)
             events: list[KvEvent] = []
             try:
                 for _ in range(MAX_BATCHES_PER_POLL):

@@ -3,7 +3,9 @@
 import asyncio
 import math
 
-HEARTBEAT_INTERVAL_S = 0.1
+from plas.runtime.timers import compute_aligned_delay_s
+
+HEARTBEAT_INTERVAL_S = 0.125
 MIN_STALL_S = 0.5
 RECOVERY_S = 2.0
 """The requests that have arrived during a stall are read within this time after it."""
@@ -29,4 +31,5 @@ class StallDetector:
         if now - self._heartbeat_at > MIN_STALL_S:
             self._resumed_at = now
         self._heartbeat_at = now
-        self._timer = self._loop.call_later(HEARTBEAT_INTERVAL_S, self._record_heartbeat)
+        delay_s = compute_aligned_delay_s(HEARTBEAT_INTERVAL_S)
+        self._timer = self._loop.call_later(delay_s, self._record_heartbeat)

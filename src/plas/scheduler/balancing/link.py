@@ -11,6 +11,7 @@ from plas.protocol.wire import FromScheduler, Ping
 from plas.runtime.config import ClusterConfig
 from plas.runtime.directory import RECONNECT_INTERVAL_S
 from plas.runtime.security import build_credentials
+from plas.runtime.timers import sleep_aligned
 from plas.scheduler.balancing.balancer import REPORT_INTERVAL_S
 
 MAX_SILENT_REPORTS = 3
@@ -79,7 +80,7 @@ class BalancerLink:
                     connection.silent_ticks += 1
                 if self._connections:
                     self.send_report()
-                await asyncio.sleep(REPORT_INTERVAL_S)
+                await sleep_aligned(REPORT_INTERVAL_S)
 
     def send_report(self) -> None:
         report = self._build_report()

@@ -5,9 +5,11 @@ import time
 from collections.abc import Collection, Iterable
 from contextlib import suppress
 
+from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.statistics import ShardLoad, StoreStatus
 from plas.protocol.versions import PROTOCOL_VERSION
 from plas.runtime.config import CellSettings
+from plas.runtime.timers import compute_aligned_delay_s
 from plas.scheduler.server.departures import DepartureTracker
 from plas.scheduler.server.host_registry import HostRegistry
 from plas.scheduler.server.peers import Peers
@@ -35,7 +37,9 @@ class CellMonitor:
                 status = await self._store.read_status()
                 self._store_status_at = started_at
             self.store_status = status
-            await asyncio.sleep(STORE_STATUS_INTERVAL_S)
+            await asyncio.sleep(
+                compute_aligned_delay_s(STORE_STATUS_INTERVAL_S, HEARTBEAT_INTERVAL_S)
+            )
 
     def restore_lost_nodes(self, shard: Shard) -> None:
         self.hosts.add_lost_hosts(shard.lost_hosts)

@@ -5,6 +5,7 @@ from collections import deque
 from contextlib import suppress
 
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.runtime.timers import compute_aligned_delay_s
 from plas.scheduler.server.clock import WaitTimer
 from plas.store.interface import Store, StorePermanentError, StoreUnavailableError
 
@@ -36,7 +37,8 @@ class LinkProbe:
                 await self._has_heartbeat.wait()
                 await self._send_probe()
                 has_failed = self._timer is not None
-                await asyncio.sleep(HEARTBEAT_INTERVAL_S if has_failed else PROBE_INTERVAL_S)
+                delay_s = HEARTBEAT_INTERVAL_S if has_failed else PROBE_INTERVAL_S
+                await asyncio.sleep(compute_aligned_delay_s(delay_s, HEARTBEAT_INTERVAL_S))
         finally:
             self._stop_timer()
 

@@ -1,10 +1,10 @@
 """Deletes the log rows that can hold deleted text, ahead of the store's own trimming."""
 
-import asyncio
 from collections.abc import Mapping
 from contextlib import suppress
 
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.runtime.timers import sleep_aligned
 from plas.scheduler.server.slot_maps import StoredSlotMap
 from plas.scheduler.shard import Shard
 from plas.store.interface import StoreUnavailableError
@@ -28,7 +28,7 @@ class LogPurger:
             has_progressed = False
             with suppress(StoreUnavailableError):
                 has_progressed = bool(self._shards) and await self._purge_rows()
-            await asyncio.sleep(PURGE_INTERVAL_S if has_progressed else HEARTBEAT_INTERVAL_S)
+            await sleep_aligned(PURGE_INTERVAL_S if has_progressed else HEARTBEAT_INTERVAL_S)
 
     async def _purge_rows(self) -> bool:
         """Return whether a purge has progressed.

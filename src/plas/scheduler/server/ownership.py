@@ -10,6 +10,7 @@ from collections import deque
 
 from plas.protocol.rpc import split_address
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
+from plas.runtime.timers import sleep_aligned
 from plas.scheduler.server.clock import WaitTimer
 from plas.scheduler.server.driver import SchedulerServer
 from plas.scheduler.server.leases import HoldDown, LeaseTable
@@ -83,7 +84,7 @@ class Ownership:
                         tasks.create_task(self._probe_scheduler(row))
                     for row in self._leases.list_removable():
                         await self.remove_scheduler(row.name, row.incarnation)
-                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+                await sleep_aligned(HEARTBEAT_INTERVAL_S)
             link_probes.cancel()
             if offers is not None:
                 offers.cancel()

@@ -18,6 +18,7 @@ from plas.protocol.slots import SlotMap
 from plas.protocol.wire import ShardPosition
 from plas.runtime.config import ConfigError
 from plas.runtime.files import write_atomically
+from plas.runtime.timers import compute_aligned_delay_s
 from plas.scheduler.server.slot_maps import StoredSlotMap
 from plas.store.rollback import RollbackDetector
 
@@ -70,6 +71,8 @@ class PositionFile:
         self._pending_content = b""
         self._write_lock = threading.Lock()
         self._has_failed = False
+        self._has_new_version = asyncio.Event()
+        store.on_new_epoch = slot_maps.on_stored_map = self._has_new_version.set
 
     def report_positions(self) -> None:
         """Pass on what the file records, as a gateway that has kept running would."""
@@ -93,7 +96,10 @@ class PositionFile:
     async def run_updates(self) -> None:
         written, written_at = None, -math.inf
         while True:
-            await asyncio.sleep(HEARTBEAT_INTERVAL_S / 5)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(compute_aligned_delay_s(HEARTBEAT_INTERVAL_S)):
+                    await self._has_new_version.wait()
+            self._has_new_version.clear()
             if (record := self._build_record()) is None or record == written:
                 continue
             is_due = time.monotonic() - written_at >= COMMIT_INTERVAL_S

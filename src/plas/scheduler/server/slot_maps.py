@@ -59,6 +59,7 @@ class StoredSlotMap(SlotMapCache):
         self.offered = self.current
         self.stores_offers = False
         """False until `StartupCheck` has passed."""
+        self.on_stored_map: Callable[[], None] = lambda: None
         self._configured_cells = config.build_cell_entries()
         self._has_loaded = False
         self._store = store
@@ -172,6 +173,7 @@ class StoredSlotMap(SlotMapCache):
         if stored.version > self.current.version:
             self._stored_body = body
             self.update(stored)
+            self.on_stored_map()
 
     async def store_offers(self) -> None:
         self.stores_offers = True

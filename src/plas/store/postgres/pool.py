@@ -13,6 +13,7 @@ import asyncpg
 from asyncpg.connect_utils import SessionAttribute
 
 from plas.runtime.config import ConfigError
+from plas.runtime.timers import compute_aligned_delay_s
 from plas.store.interface import (
     MIN_SCHEMA_VERSION,
     SCHEMA_VERSION,
@@ -22,6 +23,8 @@ from plas.store.interface import (
 from plas.store.postgres.standby_positions import StandbyPositions
 
 POLL_INTERVAL_S = 0.1
+STABLE_POLL_INTERVAL_S = 0.5
+"""Applies while a primary answers. An election takes several times as long."""
 RESPONSE_TIMEOUT_S = 2.0
 PRIMARY_WAIT_S = 1.0
 CLOSE_TIMEOUT_S = 0.3
@@ -329,7 +332,10 @@ class PrimaryPool:
                 self._standby_positions.record_flush(index, flush_lsn)
                 if self._primary_index is None and time.monotonic() >= resolution_deadline:
                     return
-                await self._standby_positions.wait_for_next_poll(index, POLL_INTERVAL_S)
+                has_primary = self._primary_index is not None
+                interval_s = STABLE_POLL_INTERVAL_S if has_primary else POLL_INTERVAL_S
+                delay_s = compute_aligned_delay_s(interval_s)
+                await self._standby_positions.wait_for_next_poll(index, delay_s)
         finally:
             connection.terminate()
 
