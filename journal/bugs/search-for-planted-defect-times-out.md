@@ -9,8 +9,8 @@
 **What failed.** More resizes, slower commits and a shorter retention caught the defect in none of 20 runs. A stronger defect, which
 also disabled `has_only_copy`, was caught in none of 20 seeds.
 
-**State.** The case was removed, and then restored unchanged, because nothing else shows that the fleet simulation can find this
-defect. On b448caaf, seed 39 catches it after about 200 s. About 1 seed in 25 does, so a later change can exceed the timeout again.
-The simulation needs a workload that expires programs during their moves more often.
-`test_moved_program_is_deleted_only_after_the_purge_of_its_source` (tests/scheduler/test_tombstones.py) fails with the same defect in
-every run.
+**Fix.** The defect needs a program that a request has moved, and whose source's copy the sweep has not purged yet. `SlowSweepScenario`
+holds the sweep back until such programs can expire, and takes a backup then. It caught the defect in 5 of 10 seeds, against about
+1 in 25 before, and the correct build passed all 10.
+
+**Test.** `test_fleet_simulation_catches_an_expiry_during_a_move` (tests/fault_simulation/test_fleet.py).

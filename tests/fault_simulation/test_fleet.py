@@ -8,6 +8,7 @@ from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.retention import Retention
 from plas.store.sqlite.database import SqliteDatabase
 from tests.fault_simulation.fleet.scenario import FleetScenario
+from tests.fault_simulation.fleet.slow_sweep import SlowSweepScenario
 
 SEEDS_PER_TEST = 4
 
@@ -17,6 +18,11 @@ def test_promises_hold_in_a_fleet_under_seeded_faults(first_seed):
     for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
         print(f"seed {seed}")
         assert FleetScenario(seed).run()["backup"] > 0
+
+
+@pytest.mark.parametrize("seed", [1, 3])
+def test_promises_hold_while_the_sweep_of_a_resize_is_slow(seed):
+    assert SlowSweepScenario(seed).run()["resize"] > 0
 
 
 def test_fleet_seed_replays_exactly():
@@ -74,7 +80,6 @@ def copy_only_the_first_cell(monkeypatch):
     ("break_build", "message"),
     [
         (ignore_commits_in_flight, "retention: .* changed at"),
-        (expire_during_resizes, "backup: .* holds the text|retention: .* expired before"),
         (ignore_stored_call_ids, "P1: "),
         (find_every_key_absent, "P1: "),
         (copy_only_the_first_cell, "backup: the restore failed|P1: .* got 404"),
@@ -85,3 +90,11 @@ def test_fleet_simulation_catches_broken_build(break_build, message, monkeypatch
     with pytest.raises(AssertionError, match=message):
         for seed in range(1, 200, 2):
             FleetScenario(seed).run()
+
+
+def test_fleet_simulation_catches_an_expiry_during_a_move(monkeypatch):
+    expire_during_resizes(monkeypatch)
+    message = "backup: .* holds the text|retention: .* expired before|P1: .* was deleted at"
+    with pytest.raises(AssertionError, match=message):
+        for seed in range(1, 200, 2):
+            SlowSweepScenario(seed).run()
