@@ -7,12 +7,14 @@ import threading
 
 import openai
 import pytest
+import zstandard
 from msgspec import Raw
+from msgspec.json import encode
 
 from plas.engine.adapter.client import MAX_BUFFER_BYTES
 from plas.protocol import calls
 from plas.protocol.engines import LOGPROBS_CHANNEL, PROMPT_TOKEN_IDS_CHANNEL, TOKEN_IDS_CHANNEL
-from plas.protocol.token_data import TokenData, encode_token_data
+from plas.protocol.token_data import TokenData
 from tests.operations.helpers import signal_process
 from tests.operations.test_resize import resize_cluster
 
@@ -53,7 +55,7 @@ def send_tokens(scripted, submit, start, end, logprobs=LOGPROBS):
 def finish_stream(scripted, request, submit, logprobs=LOGPROBS):
     """Return the events."""
     data = TokenData([Raw(encode_values(entry)) for entry in logprobs], TOKEN_IDS, [7])
-    scripted.owner.send_call(submit, text=TEXT, token_data=encode_token_data(data))
+    scripted.owner.send_call(submit, text=TEXT, token_data=zstandard.compress(encode(data)))
     texts = [event.partition("data: ")[2] for event in request.read_remaining_events()]
     return [json.loads(text) for text in texts if text.startswith("{")]
 

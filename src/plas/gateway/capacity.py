@@ -44,6 +44,12 @@ class Capacity:
         self.retained_bytes += operation.retained_bytes
         self._add_usage(cell_usage, tenant_usage, 1, body_bytes)
 
+    def check_backlog(self, backlog_bytes: int) -> None:
+        """Raises `HttpError`. A connection's backlog also has the bodies of ended requests."""
+        if backlog_bytes > self.settings.buffered_bytes:
+            message = f"the gateway has {backlog_bytes} bytes that the shard's owner has not read"
+            raise build_unavailable_error("gateway_overloaded", message)
+
     def charge_model(self, operation: Operation, model: str) -> None:
         """A model's waiting requests count once more, so a stalled one leaves capacity to others.
 

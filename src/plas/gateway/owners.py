@@ -22,6 +22,7 @@ from plas.gateway.errors import (
     convert_error,
 )
 from plas.gateway.http.exchange import HttpError, convert_exception
+from plas.gateway.large_results import LargeResults, ResultReply, is_large_result
 from plas.gateway.moves import move_program
 from plas.gateway.pending import FutureOperation, Operation, Resubmitter, ShardQueue
 from plas.gateway.sessions import apply_session, forward_request, hide_stored_id
@@ -61,6 +62,7 @@ class Owners:
         self._admission_waits = AdmissionWaits(self._end_admission_wait)
         self.cells = CellLinks(config, cell, self.slot_maps, self._receive, self._resend_all, role)
         self.capacity = Capacity(config.gateway, self.slot_maps)
+        self.large_results = LargeResults(self._deliver_large_result, self._fetch_again)
         self.resend_count = 0
         self.reply_count = 0
         self.on_slot_map_change: Callable[[], None] = lambda: None
@@ -100,6 +102,9 @@ class Owners:
             request, operation.fallback_id = apply_session(request, session_hash)
             cell = self.locate(request)
         link, settings = self.cells.use_link(cell), self.settings
+        queue = link.get_queue(request.shard)
+        if buffered_bytes and (connection := queue.owner.connection) and connection.has_backlog():
+            self.capacity.check_backlog(connection.count_backlog_bytes())
         has_key = self._config.auth.api_keys
         tenant = request.tenant if has_key and isinstance(request, Request) else None
         is_volatile = type(request) is calls.Submit and request.is_volatile
@@ -108,7 +113,7 @@ class Owners:
         operation.resubmit = resubmit
         operation.is_admitted, operation.previewed_attempt = False, None
         operation.map_version = self.slot_maps.current.version
-        operation.queue = queue = link.get_queue(request.shard)
+        operation.queue = queue
         operation.owner_epoch = queue.owner.epoch
         queue.operations[operation] = None
         operation.unconfirmed_since = now = self._loop.time()
@@ -120,6 +125,7 @@ class Owners:
     def cancel(self, operation: Operation) -> None:
         """Drop a pending operation without a result. Its call continues."""
         if operation in operation.queue.operations:
+            can_be_answered = operation.unconfirmed_since or operation in self.large_results.entries
             self._unsubscribe(operation)
             self._remove(operation)
             request = operation.request
@@ -128,7 +134,7 @@ class Owners:
                 report = calls.AbandonCall(0, request.shard, *ids, operation.retry_key)
                 operation.queue.abandonments.add(report, self._loop.time())
                 # The owner keeps no record of a resend that it answers from its store.
-                if operation.unconfirmed_since and (connection := operation.queue.owner.connection):
+                if can_be_answered and (connection := operation.queue.owner.connection):
                     connection.send(report)
 
     def fail(self, operation: Operation, error: HttpError) -> None:
@@ -171,7 +177,7 @@ class Owners:
             request = replace(request, arrived_at=request.arrived_at + offset_s)
         if type(request) is Submit or type(request) is calls.CountTokens:
             request.table_version = self.slot_map.model_table.version or self._min_table_version
-        connection.send(request)
+        connection.send(request, len(request.content) if type(request) is Submit else 0)
         if type(request) is calls.GetResults and request.wait:
             operation.unconfirmed_since = None  # It gets no reply before a result.
 
@@ -204,6 +210,8 @@ class Owners:
                 continue
             if operation.owner_epoch != queue.owner.epoch and _needs_fence(operation.request):
                 self.fail(operation, _build_owner_error())
+                continue
+            if self.large_results.is_waiting(operation):
                 continue
             was_sent = operation.request.request_id > 0
             self.resend_count += was_sent and queue.owner.connection is not None
@@ -309,6 +317,8 @@ class Owners:
         operation.timer_slot.discard(operation)
         self._admission_waits.discard(operation)
         self.capacity.remove_operation(operation)
+        if self.large_results.entries:
+            self.large_results.discard_operation(operation)
 
     def _check_deadlines(self, operation: Operation) -> None:
         if operation.is_admitted and self.capacity.get_retained_share() > COMPRESSION_SHARE:
@@ -354,6 +364,8 @@ class Owners:
                 self._receive_error(operation, reply)
             elif type(reply) is Redirect or type(reply) is MoveNeeded:
                 self._follow_redirect(operation, reply)
+            elif isinstance(reply, ResultReply) and is_large_result(reply):
+                self._hold_large_result(operation, reply)
             else:
                 del self._operations_by_id[request_id]
                 self._remove(operation)
@@ -361,6 +373,27 @@ class Owners:
         except Exception as error:
             # Raising would close the connection, and with it fail every request on it.
             self.fail(operation, convert_exception(error, type(reply).__name__))
+
+    def _hold_large_result(self, operation: Operation, reply: ResultReply) -> None:
+        operation.unconfirmed_since = None
+        if not self.large_results.add_reply(operation, reply):
+            del self._operations_by_id[reply.request_id]
+            operation.connection = None  # An `Unsubscribe` would give the result to a retry.
+            if type(reply) is calls.CallState and type(request := operation.request) is Submit:
+                self._replace_submit(operation, request, reply.program_id, reply.call.call_id)
+                self.capacity.release_buffer(operation)
+
+    def _deliver_large_result(self, operation: Operation, reply: ResultReply) -> None:
+        if operation.connection is not None:
+            del self._operations_by_id[operation.request.request_id]
+        self._remove(operation)
+        try:
+            operation.handle_reply(reply)
+        except Exception as error:
+            self.fail(operation, convert_exception(error, type(reply).__name__))
+
+    def _fetch_again(self, operation: Operation) -> None:
+        self._resend(operation, copy(operation.request))
 
     def _receive_delta(self, operation: Operation, delta: calls.TextDelta) -> None:
         operation.previewed_attempt = delta.attempt
@@ -387,19 +420,7 @@ class Owners:
         operation.unconfirmed_since = None
         request = operation.request
         if type(request) is Submit:
-            self._admission_waits.discard(operation)
-            # The call is durable, so a resend needs only its ID.
-            operation.request = calls.GetCall(
-                request.request_id,
-                request.shard,
-                request.tenant,
-                reply.program_id or request.program_id,
-                reply.call_id,
-                request.wait,
-                claimant=request.call_id if request.retry_key else "",
-            )
-            operation.resubmit, operation.is_admitted = None, True
-            operation.retry_key = request.retry_key
+            self._replace_submit(operation, request, reply.program_id, reply.call_id)
             if reply.is_volatile and not operation.retained_bytes:
                 self.capacity.retain_joined_body(operation)
             else:
@@ -409,12 +430,29 @@ class Owners:
             self.capacity.charge_model(operation, reply.model)
         operation.handle_progress(reply)
 
+    def _replace_submit(
+        self, operation: Operation, submit: Submit, program_id: str, call_id: str
+    ) -> None:
+        """The call is durable, so a resend needs only its ID."""
+        self._admission_waits.discard(operation)
+        operation.request = calls.GetCall(
+            submit.request_id,
+            submit.shard,
+            submit.tenant,
+            program_id or submit.program_id,
+            call_id,
+            submit.wait,
+            claimant=submit.call_id if submit.retry_key else "",
+        )
+        operation.resubmit, operation.is_admitted = None, True
+        operation.retry_key = submit.retry_key
+
     def _supply_prompt(self, operation: Operation) -> None:
         request, connection = operation.request, operation.connection
         assert isinstance(request, Request) and connection is not None
         if (content := operation.encode_whole_prompt()) is not None:
             route = (request.request_id, request.shard, request.tenant, request.program_id)
-            connection.send(calls.SupplyPrompt(*route, content))
+            connection.send(calls.SupplyPrompt(*route, content), len(content))
 
     def _receive_error(self, operation: Operation, error: calls.Error) -> None:
         del self._operations_by_id[error.request_id]

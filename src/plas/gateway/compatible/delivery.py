@@ -62,6 +62,7 @@ class Completion(Operation):
         "_id_headers",
         "_renderer",
         "_silence_slot",
+        "_skips_previews",
         "_template",
     )
 
@@ -80,7 +81,7 @@ class Completion(Operation):
         self._exchange = exchange
         self._renderer = renderer
         self._id_headers = b""
-        self._has_sent_events = False
+        self._has_sent_events = self._skips_previews = False
         self._created_unix_s = int(time.time())
         self._admitted: Admitted | None = None
         self._silence_slot: set[Callable[[], None]] | None = None
@@ -230,6 +231,10 @@ class StreamedCompletion(Completion):
         self._close_template()
         if isinstance(reply, Admitted):
             super().handle_progress(reply)
+        elif self._skips_previews or (
+            reply.channel == LOGPROBS_CHANNEL and self._exchange.is_congested()
+        ):
+            self._skips_previews = True  # The result supplies the rest.
         elif reply.channel <= LOGPROBS_CHANNEL:
             self._renderer.add_token_preview(reply)
         elif self._admitted is not None:

@@ -26,6 +26,9 @@ httpx and Node's `fetch`, which the vendors' SDKs use, reuse a connection for at
 LARGE_READ_BYTES = 128 * 1024
 """After such a read, an upgraded connection waits for the next iteration of the event loop, which
 would otherwise handle megabytes of requests before it sends one of them or reads any reply."""
+CONGESTED_BYTES = 1 << 20
+CONGESTED_TIMEOUT_S = 5
+"""A client that reads none of this much output is closed this early if other responses wait."""
 TLS_CLOSE_INTERVAL_S = 1.0
 TLS_WRITE_BYTES = 128 * 1024
 """A TLS transport passes whole writes to its TCP transport, whose buffer it does not count."""
@@ -64,7 +67,7 @@ class HttpConnection(asyncio.Protocol):
         """Not yet passed to the transport. It is empty unless `_is_blocked`."""
         self._deadline_tick = server.tick + server.limits.idle_timeout_s
         self._reuse_deadline = time.monotonic() + REUSE_TIMEOUT_S
-        self._write_deadline_tick = 0
+        self._write_progress_tick = 0
         self._acknowledged_bytes = -1
         """At the last check of a client that had unsent output."""
 
@@ -91,7 +94,7 @@ class HttpConnection(asyncio.Protocol):
 
     def pause_writing(self) -> None:
         self._is_blocked = True
-        self._write_deadline_tick = self.server.tick + self.server.limits.transfer_timeout_s
+        self._write_progress_tick = self.server.tick
         self._update_reading()
         self._record_unsent_bytes()
 
@@ -182,9 +185,11 @@ class HttpConnection(asyncio.Protocol):
             # The transport's buffer shrinks only after the client has read megabytes.
             if (acknowledged_bytes := self._read_tcp_info()[1]) != self._acknowledged_bytes:
                 self._acknowledged_bytes = acknowledged_bytes
-                self._write_deadline_tick = tick + limits.transfer_timeout_s
-            elif tick > self._write_deadline_tick:
+                self._write_progress_tick = tick
+            elif tick > self._write_progress_tick + limits.transfer_timeout_s:
                 self.abort()
+            elif tick > self._write_progress_tick + CONGESTED_TIMEOUT_S and self.is_congested():
+                self.reset()
         elif is_overdue:
             if self._parser is not None and self._parser.received_bytes:
                 message = f"the request has stalled for {limits.transfer_timeout_s} s"
@@ -211,6 +216,10 @@ class HttpConnection(asyncio.Protocol):
             return False
         unacknowledged_count, _, unsent_bytes = self._read_tcp_info()
         return bool(unacknowledged_count or unsent_bytes or self._is_blocked)
+
+    def is_congested(self) -> bool:
+        """Return whether its unread output takes memory that other responses need."""
+        return not self.server.has_output_capacity() and self.count_unsent_bytes() > CONGESTED_BYTES
 
     def count_unsent_bytes(self) -> int:
         return self._transport.get_write_buffer_size() + len(self._tls_output)

@@ -153,6 +153,10 @@ class Exchange(ABC):
         """Return how long a long poll can stay silent on this exchange."""
         return math.inf
 
+    def is_congested(self) -> bool:
+        """Return whether optional output should be omitted, because the client is far behind."""
+        return False
+
     def check_stream_support(self) -> None:  # noqa: B027
         """Raise `HttpError` if the client could take a broken stream for a complete one."""
 

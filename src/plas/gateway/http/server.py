@@ -114,6 +114,10 @@ class HttpServer:
     def has_unsent_output(self) -> bool:
         return any(connection.has_unsent_output() for connection in self.connections)
 
+    def has_output_capacity(self) -> bool:
+        """Return whether a large response can start. The other half of the limit is a reserve."""
+        return self.unsent_bytes <= self.limits.unsent_bytes // 2
+
     def record_unsent_bytes(self, connection: HttpConnection, unsent_bytes: int) -> None:
         """Above `limits.unsent_bytes`, close the connections that have been blocked longest."""
         self.unsent_bytes += unsent_bytes - self._blocked_connections.get(connection, 0)

@@ -69,6 +69,9 @@ class SocketExchange(Exchange):
         )
         connection.end_exchange(self)
 
+    def is_congested(self) -> bool:
+        return self.connection is not None and self.connection.is_congested()
+
     def check_stream_support(self) -> None:
         """An HTTP/1.0 stream ends with its connection. Under TLS, nginx takes a reset for that."""
         if not self.is_chunked and self.connection is not None and self.connection.has_tls():

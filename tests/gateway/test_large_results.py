@@ -1,0 +1,107 @@
+"""Large results wait for their clients within a budget, and delay no other request."""
+
+import json
+
+import pytest
+import zstandard
+
+from plas.gateway import large_results
+from plas.gateway.http import connection
+from plas.protocol import calls
+from plas.protocol.engines import LOGPROBS_CHANNEL
+from plas.runtime.config import GatewaySettings
+from tests.http.background import wait_until
+
+PATH = "/v1/chat/completions"
+BODY = {"model": "m", "messages": [{"role": "user", "content": "a"}]}
+TEXT = "x" * (12 << 20)
+"""It exceeds the kernel's buffers."""
+
+
+@pytest.fixture
+def scripted(start_scripted, monkeypatch):
+    monkeypatch.setattr(large_results, "MAX_BLOCKED_S", 1000.0)
+    monkeypatch.setattr(connection, "CONGESTED_TIMEOUT_S", 1000)
+    return start_scripted(gateway=GatewaySettings(unsent_bytes=len(TEXT) + 4096))
+
+
+def start_calls(scripted, call_count):
+    """Return the request and the `Submit` of each call, once the gateway has all their results."""
+    started_calls, reply_count = [], scripted.gateway.owners.reply_count
+    for _ in range(call_count):
+        request, submit = scripted.send("POST", PATH, BODY), scripted.owner.receive(calls.Submit)
+        started_calls.append((request, submit))
+        scripted.owner.send_call(submit, text=TEXT)
+        wait_until(lambda: scripted.gateway.owners.reply_count == reply_count + len(started_calls))
+        wait_until(lambda: scripted.gateway.server.unsent_bytes)
+    return started_calls
+
+
+def read_content(request):
+    status, body = request.read_json()
+    assert status == 200
+    return body["choices"][0]["message"]["content"]
+
+
+def test_results_wait_for_a_slow_client_while_small_ones_pass(scripted):
+    started_calls = start_calls(scripted, 3)
+    small_request = scripted.send("POST", PATH, BODY)
+    scripted.owner.send_call(scripted.owner.receive(calls.Submit), text="small")
+    assert read_content(small_request) == "small"
+    scripted.fail_over()
+    wait_until(lambda: scripted.gateway.owners.cells.own_link.directory.get_owner(0).epoch == 2)
+    assert all(read_content(request) == TEXT for request, _ in started_calls)
+    assert not scripted.standby.has_request()
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_result_beyond_the_budget_is_fetched_again_by_its_id(scripted, monkeypatch, fails_over):
+    monkeypatch.setattr(large_results, "MAX_HELD_BYTES", len(TEXT))
+    *held_calls, (request, submit) = start_calls(scripted, 3)
+    assert scripted.gateway.owners.large_results._held_bytes < 2 * len(TEXT)
+    assert not scripted.owner.has_request()
+    if fails_over:
+        scripted.fail_over()
+        wait_until(lambda: scripted.gateway.owners.cells.own_link.directory.get_owner(0).epoch == 2)
+    assert all(read_content(held_request) == TEXT for held_request, _ in held_calls)
+    owner = scripted.standby if fails_over else scripted.owner
+    resend = owner.receive(calls.GetCall)
+    assert (resend.call_id, resend.claimant) == (submit.call_id, submit.call_id)
+    owner.send_call(resend, text=TEXT)
+    assert read_content(request) == TEXT
+    assert scripted.gateway.owners.large_results._held_bytes == 0
+
+
+def test_client_that_leaves_frees_its_held_result(scripted):
+    (first_request, _), (request, submit) = start_calls(scripted, 2)
+    request.close()
+    assert scripted.owner.receive(calls.Unsubscribe).request_id == submit.request_id
+    assert scripted.gateway.owners.large_results._held_bytes == 0
+    assert read_content(first_request) == TEXT
+
+
+def test_client_that_reads_nothing_is_closed_for_the_waiting_ones(scripted, monkeypatch):
+    (stalled_request, _), (request, _) = start_calls(scripted, 2)
+    monkeypatch.setattr(connection, "CONGESTED_TIMEOUT_S", 1)
+    assert read_content(request) == TEXT
+    with pytest.raises(ConnectionResetError):
+        read_content(stalled_request)
+
+
+def test_stream_of_a_slow_client_skips_previews_and_ends_whole(scripted):
+    entries = [{"token": f"{index:02}" * (1 << 18)} for index in range(34)]
+    request = scripted.send("POST", PATH, BODY | {"stream": True, "logprobs": True})
+    scripted.owner.send_call(submit := scripted.owner.receive(calls.Submit), "running")
+    for index, entry in enumerate(entries):
+        delta = calls.TextDelta(submit.request_id, index, json.dumps([entry]), LOGPROBS_CHANNEL)
+        scripted.owner.send(delta)
+        scripted.owner.send_text(submit, index, "a")
+    wait_until(lambda: scripted.gateway.owners.reply_count > 2 * len(entries))
+    token_data = zstandard.compress(json.dumps({"logprobs": entries}).encode())
+    scripted.owner.send_call(submit, text="a" * len(entries), token_data=token_data)
+    events = [event.removeprefix("data: ") for event in request.read_remaining_events()]
+    assert events.pop() == "[DONE]"
+    choices = [choice for event in events for choice in json.loads(event)["choices"]]
+    parts = [choice["logprobs"]["content"] for choice in choices if choice.get("logprobs")]
+    assert [entry for part in parts for entry in part] == entries
+    assert len(parts) < len(entries)
