@@ -3,13 +3,16 @@
 from typing import Any
 
 import msgspec
-import zstandard
 
 from plas.protocol.chat import decompress_content
 from plas.protocol.engines import LOGPROBS_CHANNEL, PROMPT_TOKEN_IDS_CHANNEL, TOKEN_IDS_CHANNEL
 
+COMPRESSION_LEVEL = 1
+
 
 class TokenData(msgspec.Struct, gc=False):
+    """It is stored as JSON in one zstd frame that states its size."""
+
     logprobs: list[msgspec.Raw] = []
     """The server's `logprobs.content`, without whitespace."""
     token_ids: list[int] = []
@@ -23,12 +26,7 @@ class TokenData(msgspec.Struct, gc=False):
         }
 
 
-_compress = zstandard.ZstdCompressor(1).compress
 _decode = msgspec.json.Decoder(TokenData).decode
-
-
-def encode_token_data(token_data: TokenData) -> bytes:
-    return _compress(msgspec.json.encode(token_data))
 
 
 def decode_token_data(data: bytes) -> TokenData:

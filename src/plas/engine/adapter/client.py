@@ -5,7 +5,7 @@ import contextlib
 import errno
 import re
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from email.utils import parsedate_to_datetime
 from typing import Any
 
@@ -21,6 +21,7 @@ from plas.engine.adapter.connection import (
     UnterminatedBodyError,
 )
 from plas.engine.adapter.connection_pool import ConnectionPool
+from plas.engine.host.response_gate import MIN_LARGE_BYTES, Permit
 from plas.protocol.engines import OVERLOAD_STATUSES
 
 FETCH_TIMEOUT_S = 3.0
@@ -123,8 +124,16 @@ class _Buffer:
 class _ResponseParser(_Buffer):
     """Splits a response into chunks. `data` is an incomplete event or a JSON document."""
 
-    def __init__(self, on_chunk: Callable[[Chunk], None], is_text_completion: bool = False) -> None:
+    connection: Connection
+
+    def __init__(
+        self,
+        on_chunk: Callable[[Chunk], None],
+        is_text_completion: bool = False,
+        permit: Permit | None = None,
+    ) -> None:
         super().__init__()
+        self._permit = permit
         self._is_text_completion = is_text_completion
         self.is_finished = self.is_stream = self.has_usage = self._has_output = False
         self._on_chunk = on_chunk
@@ -136,11 +145,13 @@ class _ResponseParser(_Buffer):
             self.is_stream = data[:1] not in (b"", b"{")
         if not self.is_stream or b"\n" not in data:
             self.append(status, data)
+            self._limit_reading()
             return False
-        if self.data:
-            data = bytes(self.data) + data
-        lines = data.split(b"\n")
+        has_start = bool(self.data)
+        lines = (bytes(self.data) + data if has_start else data).split(b"\n")
         self.data[:] = lines.pop()
+        if has_start:
+            self._limit_reading()
         for line in lines:
             if not line.startswith(b"data:"):
                 continue
@@ -155,6 +166,21 @@ class _ResponseParser(_Buffer):
         """Deliver an unstreamed response, which has ended."""
         if not self.is_stream:
             self._deliver_chunk(_decode_chunk(self.data))
+
+    async def parse_document_in_turn(self) -> None:
+        if self._permit is None or self.is_stream or len(self.data) < MIN_LARGE_BYTES:
+            self.parse_document()
+        else:
+            await self._permit.run_steps(self._parse_document_in_steps())
+
+    def _parse_document_in_steps(self) -> Iterator[None]:
+        chunk = _decode_chunk(self.data)
+        yield
+        self._deliver_chunk(chunk)
+
+    def _limit_reading(self) -> None:
+        if self._permit is not None:
+            self._permit.limit_reading(self.connection, len(self.data))
 
     def _deliver_chunk(self, chunk: Chunk) -> None:
         if chunk.error is not None:
@@ -222,9 +248,15 @@ class ServerClient:
         headers: dict[str, str] | None = None,
         is_text_completion: bool = False,
         on_connection: Callable[[Connection], None] = lambda _connection: None,
+        permit: Permit | None = None,
     ) -> None:
         """Pass each chunk to `on_chunk`, and return at the end of a complete response."""
-        parser = _ResponseParser(on_chunk, is_text_completion)
+        parser = _ResponseParser(on_chunk, is_text_completion, permit)
+
+        def set_connection(connection: Connection) -> None:
+            parser.connection = connection
+            on_connection(connection)
+
         path = "/v1/completions" if is_text_completion else "/v1/chat/completions"
         try:
             head = await self.pool.send_request(
@@ -233,18 +265,18 @@ class ServerClient:
                 [body] if isinstance(body, bytes) else body,
                 headers,
                 kind="completion",
-                on_connection=on_connection,
+                on_connection=set_connection,
             )
             if head.status != 200:
                 raise _build_status_error(head, parser.data)
-            parser.parse_document()
+            await parser.parse_document_in_turn()
         except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
             part = "an event of the stream" if parser.is_stream else "the response"
             raise ServerError(f"{part} is not valid: {error}") from error
         except OSError as error:
             if isinstance(error, UnterminatedBodyError):
                 with contextlib.suppress(msgspec.DecodeError, UnicodeError, RecursionError):
-                    parser.parse_document()
+                    await parser.parse_document_in_turn()
             if parser.is_finished and (parser.has_usage or not parser.is_stream):
                 return
             raise ServerError(str(error)) from error

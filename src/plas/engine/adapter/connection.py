@@ -68,6 +68,7 @@ class Connection:
         "_is_chunked",
         "_is_complete",
         "_is_established",
+        "_is_paused",
         "_is_reading",
         "_is_writing",
         "_keeps_alive",
@@ -106,7 +107,7 @@ class Connection:
         self._parser = httptools.HttpResponseParser(self)
         self.status, self._retry_after = 0, b""
         self.is_closed = self._is_established = self._is_reading = self._is_writing = False
-        self._is_chunked = self._is_complete = self._keeps_alive = False
+        self._is_chunked = self._is_complete = self._keeps_alive = self._is_paused = False
         self._request: Sequence[Buffer] = ()
         """It waits for the end of the TLS handshake."""
         self._unsent: Sequence[Buffer] = ()
@@ -140,6 +141,17 @@ class Connection:
         if not self.is_closed:
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, POLLED_LOW_WATER_BYTES)
 
+    def pause_reading(self) -> None:
+        """The pause ends with the response at the latest."""
+        if self._response is not None and not self._is_paused:
+            self._is_paused = True
+            self._loop.remove_reader(self._socket.fileno())
+
+    def resume_reading(self) -> None:
+        if self._is_paused and not self.is_closed:
+            self._is_paused = False
+            self._loop.add_reader(self._socket.fileno(), self.read)
+
     def read(self) -> None:
         """Handle what has arrived, if anything."""
         if data := self.receive():
@@ -147,6 +159,8 @@ class Connection:
 
     def receive(self) -> bytes:
         """Read once. The caller must `parse` the result, unless it knows it to be whole chunks."""
+        if self._is_paused:
+            return b""
         try:
             data = self._socket.recv(READ_BYTES)
             if (tls := self._tls) is None or not data:
@@ -296,6 +310,7 @@ class Connection:
 
     def _end_response(self, error: Exception | None) -> None:
         response, self._response, self._handle_body = self._response, None, None
+        self.resume_reading()
         if response is None or response.done():
             return
         if error is None:

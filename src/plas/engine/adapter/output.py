@@ -10,7 +10,6 @@ from plas.engine.adapter.runs import Run, TokenClock, start_run
 from plas.engine.adapter.token_collector import TokenCollector
 from plas.protocol.chat import AnswerDetails, ToolCall, is_json
 from plas.protocol.engines import TEXT_CHANNEL, Dispatch, OutputDelta
-from plas.protocol.token_data import encode_token_data
 from plas.protocol.tool_call_ids import shorten_server_id
 
 
@@ -76,7 +75,7 @@ class Output:
         return msgspec.json.encode(details)
 
     def encode_token_data(self) -> bytes:
-        return encode_token_data(self.tokens.data) if self.tokens else b""
+        return self.tokens.encode_result() if self.tokens else b""
 
     def rewind_deltas(self) -> None:
         self._flush_run()
@@ -108,10 +107,12 @@ class Output:
 
     def _take_token_deltas(self) -> Iterator[OutputDelta]:
         """These precede their text, so that the gateway can send both in one event."""
-        for channel, values in self.tokens.data.get_channels().items() if self.tokens else ():
-            if (offset := self._streamed_lengths.get(channel, 0)) < len(values):
-                self._streamed_lengths[channel] = len(values)
-                yield OutputDelta(channel, offset, msgspec.json.encode(values[offset:]).decode())
+        if (tokens := self.tokens) is None:
+            return
+        for channel, value_count in tokens.count_values().items():
+            if (offset := self._streamed_lengths.get(channel, 0)) < value_count:
+                self._streamed_lengths[channel] = value_count
+                yield OutputDelta(channel, offset, tokens.encode_values(channel, offset).decode())
 
     def _take_part_deltas(self) -> Iterator[OutputDelta]:
         """These have the order of the result's parts, so that a stream equals its replay.

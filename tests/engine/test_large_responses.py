@@ -1,0 +1,118 @@
+"""A host reads few large responses at once, decodes them in steps, and keeps them compressed."""
+
+import asyncio
+import json
+import tracemalloc
+from contextlib import closing
+from unittest.mock import Mock
+
+import msgspec
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from plas.engine.adapter import token_collector
+from plas.engine.adapter.chunks import Choice, Chunk
+from plas.engine.adapter.token_collector import TokenCollector
+from plas.engine.host import response_gate
+from plas.engine.host.response_gate import (
+    MAX_OPEN_RESPONSE_COUNT,
+    MIN_LARGE_BYTES,
+    Permit,
+    ResponseGate,
+)
+from plas.protocol.engines import LOGPROBS_CHANNEL
+from plas.protocol.token_data import decode_token_data
+from tests.engine.test_connection import build_response, connect_client
+from tests.http.background import TIMEOUT_S
+
+CONTENT = "x" * (2 << 20)
+DOCUMENT = json.dumps({"choices": [{"message": {"content": CONTENT}, "finish_reason": "length"}]})
+
+
+def build_chunk(entries):
+    logprobs = json.dumps({"content": entries}, indent=1).encode()
+    return Chunk([Choice(logprobs=msgspec.Raw(logprobs))])
+
+
+async def request_completion(client, permit, on_chunk):
+    with closing(permit):
+        await client.stream_completion(b"{}", on_chunk, permit=permit)
+
+
+def test_responses_that_end_together_are_buffered_and_decoded_a_few_at_a_time(monkeypatch):
+    monkeypatch.setattr(response_gate, "CHECK_INTERVAL_S", TIMEOUT_S)
+    response_count, events = 4 * MAX_OPEN_RESPONSE_COUNT, []
+
+    async def request_completions():
+        gate = ResponseGate()
+        permits = {Permit(gate) for _ in range(response_count)}
+
+        def record_chunk(chunk):
+            assert chunk.choices[0].message.content == CONTENT
+            buffered_count = sum(item.received_bytes > 2 * MIN_LARGE_BYTES for item in permits)
+            assert buffered_count <= events.count("chunk") + MAX_OPEN_RESPONSE_COUNT
+            events.append("chunk")
+            asyncio.get_running_loop().call_soon(events.append, "callback")
+
+        async with connect_client([build_response(DOCUMENT)] * response_count) as client:
+            await asyncio.gather(*(request_completion(client, p, record_chunk) for p in permits))
+
+    asyncio.run(asyncio.wait_for(request_completions(), TIMEOUT_S))
+    assert events == ["chunk", "callback"] * response_count
+
+
+def test_stalled_responses_do_not_block_the_others():
+    async def request_behind_stalled_responses():
+        gate, chunks = ResponseGate(), []
+        for _ in range(MAX_OPEN_RESPONSE_COUNT):
+            Permit(gate).limit_reading(Mock(), MIN_LARGE_BYTES)
+        async with connect_client([build_response(DOCUMENT)]) as client:
+            await request_completion(client, Permit(gate), chunks.append)
+        return len(chunks)
+
+    assert asyncio.run(asyncio.wait_for(request_behind_stalled_responses(), TIMEOUT_S)) == 1
+
+
+def test_large_response_waits_in_its_server_while_the_gate_is_blocked():
+    async def request_while_blocked():
+        is_blocked, chunks = Mock(return_value=True), []
+        permit = Permit(ResponseGate(is_blocked))
+        async with connect_client([build_response(DOCUMENT)]) as client:
+            task = asyncio.create_task(request_completion(client, permit, chunks.append))
+            while is_blocked.call_count < 3:
+                await asyncio.sleep(0.01)
+            assert permit.received_bytes < 2 * MIN_LARGE_BYTES
+            is_blocked.return_value = False
+            await task
+        return len(chunks)
+
+    assert asyncio.run(asyncio.wait_for(request_while_blocked(), TIMEOUT_S)) == 1
+
+
+def test_open_stream_keeps_its_log_probabilities_compressed():
+    collector = TokenCollector()
+    tracemalloc.start()
+    try:
+        for index in range(2000):
+            collector.add_chunk(build_chunk([{"token": f"{index} " * 500}]), False)
+        size_bytes, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert size_bytes < collector.size_bytes // 4
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.lists(st.lists(st.text(max_size=30), max_size=4)), st.integers(0, 20))
+def test_collector_returns_its_entries_from_any_offset(token_lists, offset):
+    collector, entries = TokenCollector(), []
+    with pytest.MonkeyPatch.context() as patches:
+        patches.setattr(token_collector, "BLOCK_BYTES", 200)
+        patches.setattr(token_collector, "STEP_BYTES", 100)
+        for tokens in token_lists:
+            entries += (new_entries := [{"token": token} for token in tokens])
+            collector.add_chunk(build_chunk(new_entries), False)
+            encoded = collector.encode_values(LOGPROBS_CHANNEL, offset)
+            assert b"\n" not in encoded and json.loads(encoded) == entries[offset:]
+        stored_entries = decode_token_data(collector.encode_result()).logprobs
+    assert [json.loads(bytes(entry)) for entry in stored_entries] == entries
