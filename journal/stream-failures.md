@@ -89,3 +89,30 @@ On a quieter machine, 71e4ab36 had these longest stalls, in s:
 | Engine host | 20, 23, 28 |
 | Gateway | 2.5, 27, 27 |
 | The store, paused for 60 s; a cell's store and schedulers, killed for 120 s | 107; 104 |
+
+## A timeout of 24 s
+
+After a zone's loss, [4,000 servers](target-fleet-rerun.md#the-loss-of-a-zone) stalled calls for up to 42 s: 30 s of waiting, and then the resends.
+We had held that a partition of 20 s needs the 30 s, because TCP resumes only after 27 s. That is true only of an old connection, such as a server's response.
+A host opens a new one within about 1 s of the partition's end, and so does the proxy's liveness check. Both timeouts are now 24 s, and a server's stays at 30 s.
+
+The margin of 3 s needed three corrections:
+
+| Was | Now |
+|---|---|
+| A host's silence omitted store outages, and a new owner assumed 7 s for the time before it. Streams ended after 28 and 32 s | It counts from the host's last ping to this scheduler. A host's `Ping.node_id` is its incarnation, which also covers borrowed hosts. One of 0.5.0 counts from the takeover |
+| A liveness check that the partition interrupted waited for TCP's retransmission, after 25 s | It is repeated after 18 s. A shorter time would close the streams of an overloaded gateway |
+| The last keepalive probe came 25 s after the last packet, which for a waiting stream can precede the partition by 10 s | 26 s after it, and it precedes the partition by at most 5 s |
+
+333 servers with three shards in three network namespaces, at load 0.33, one run each:
+
+| | Streams end after, s | Outage of a stall, p50 / p99 / longest, s |
+|---|---|---|
+| 30 s | 24 to 33 | 31.2 / 33.1 / 36.5 |
+| 24 s | 23 to 26 | 24.9 / 25.9 / 26.7 |
+| 24 s, and the partition ends after 20 s | None of them | 21.8 / 33.0 / 33.3 |
+
+The 36.5 s are an error of the measure: the ledger shows that call waiting inside a full server for 34 s.
+The resends took about 1 s here, so we did not spread them over time, which could only delay the last one.
+
+**Cost.** A host or gateway that is silent for 24 to 30 s now loses its streams. An idle connection of the proxy gets a probe every 5 s instead of 10.

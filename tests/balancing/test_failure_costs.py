@@ -7,7 +7,7 @@ from itertools import pairwise
 
 import pytest
 
-from plas.protocol.settings import STARTED_STREAM_TIMEOUT_S
+from plas.protocol.settings import STARTED_STREAM_TIMEOUT_S, STREAM_HOST_TIMEOUT_S
 from tests.balancing.virtual_fleet import run_virtual_fleet
 from tests.fault_simulation.fleet.event_loop import Process
 
@@ -149,7 +149,8 @@ def test_stream_waits_no_longer_than_its_timeout(fleet, target, fault):
     isolate_process(fleet, fleet.targets[target], fault, 40)
     wait_for_end(fleet, reply)
     assert reply.error_code == "stream_diverged"
-    assert reply.ended_at - reply.times[-1] == pytest.approx(STARTED_STREAM_TIMEOUT_S, abs=1)
+    timeout_s = STARTED_STREAM_TIMEOUT_S if target == "server" else STREAM_HOST_TIMEOUT_S
+    assert reply.ended_at - reply.times[-1] == pytest.approx(timeout_s, abs=1)
     fleet.run_for(20)
     assert (len(fleet.dispatches), fleet.count_engines()) == (1, [2])
 

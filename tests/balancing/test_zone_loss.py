@@ -4,7 +4,7 @@ from itertools import product
 
 import pytest
 
-from plas.protocol.settings import STARTED_STREAM_TIMEOUT_S
+from plas.protocol.settings import STREAM_HOST_TIMEOUT_S
 from tests.balancing.test_failure_costs import assert_complete, start_stream, wait_for_end
 from tests.balancing.virtual_fleet import run_virtual_fleet
 
@@ -59,9 +59,7 @@ def count_streamed_attempts(fleet):
     return sum(dispatch.is_streaming for _, _, dispatch in fleet.dispatches)
 
 
-@pytest.mark.parametrize(
-    ("fault", "timeout_s"), [("kill", 13), ("cut", STARTED_STREAM_TIMEOUT_S + 5)]
-)
+@pytest.mark.parametrize(("fault", "timeout_s"), [("kill", 13), ("cut", STREAM_HOST_TIMEOUT_S + 1)])
 def test_streams_of_a_lost_zone_end_in_time_and_do_not_run_again(fleet, fault, timeout_s):
     lose_zone(fleet, fault)
     lost_at, new_stream = fleet.simulation.now, start_stream(fleet)
@@ -74,8 +72,23 @@ def test_streams_of_a_lost_zone_end_in_time_and_do_not_run_again(fleet, fault, t
     assert count_streamed_attempts(fleet) == 3
 
 
-def test_streams_outlast_a_short_partition_of_their_zone(fleet):
-    lose_zone(fleet, "cut", 20)
+@pytest.mark.parametrize("has_owner", [False, True])
+@pytest.mark.parametrize("store_outage_s", [0, 4, 10])
+def test_timeout_of_streams_counts_from_the_start_of_a_partition(fleet, has_owner, store_outage_s):
+    if not has_owner:
+        del fleet.zone[0]
+    fleet.list_processes("store")[0].pause(store_outage_s)
+    isolate_zone(fleet, 1000)
+    lost_at = fleet.simulation.now
+    for stream in fleet.streams:
+        wait_for_end(fleet, stream)
+        assert stream.ended_at - lost_at == pytest.approx(STREAM_HOST_TIMEOUT_S, abs=1)
+
+
+@pytest.mark.parametrize("store_outage_s", [0, STORE_FAILOVER_S])
+def test_streams_outlast_a_short_partition_of_their_zone(fleet, store_outage_s):
+    fleet.list_processes("store")[0].pause(store_outage_s)
+    isolate_zone(fleet, 20)
     for stream in fleet.streams:
         assert_complete(fleet, stream)
     fleet.wait_for_calls(fleet.unstreamed_call)

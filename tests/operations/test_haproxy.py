@@ -32,7 +32,7 @@ from tests.operations.test_production_tls import enable_tls, write_certificates
 HAPROXY = shutil.which("haproxy", path=f"{os.environ['PATH']}:/usr/sbin")
 CALL_COUNT = 4
 LIVENESS_TIMEOUT_S = 10
-"""Replaces the 30 s of the file."""
+"""Replaces the 24 s of the file."""
 
 
 def build_configuration(addresses, port, replacements):
@@ -69,7 +69,7 @@ def site(request, start_cluster, start_process, allocate_port, tmp_path):
             "--server-url", server.url, "--gateways", 2, "--config", settings_path
         )
         addresses = [item["address"] for item in cluster.read_processes("gateway")]
-        replacements = {"/etc/plas": tmp_path, "check 30s": f"check {LIVENESS_TIMEOUT_S}s"}
+        replacements = {"/etc/plas": tmp_path, "check 24s": f"check {LIVENESS_TIMEOUT_S}s"}
         replacements["retries 15"] = f"retries {LIVENESS_TIMEOUT_S // 2}"
         text = build_configuration(addresses, port, replacements)
         (path := tmp_path / "haproxy.cfg").write_text(enable_tls(text) if has_tls else text)
@@ -175,6 +175,46 @@ def test_stream_survives_lost_connection_attempts_for_20_s(start_process, alloca
         threading.Thread(target=server.serve_forever, args=[0.001], daemon=True).start()
         stack.callback(server.shutdown)
         time.sleep(12)
+        can_finish.set()
+        assert response.read() == b"ok"
+
+
+def test_stream_survives_a_liveness_check_that_is_never_answered(
+    start_process, allocate_port, tmp_path
+):
+    """After a partition of 20 s, TCP repeats an interrupted check only beyond the timeout."""
+    can_finish, port, is_streaming = threading.Event(), allocate_port(), threading.Event()
+    liveness_checks = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            if is_streaming.is_set() and "X-Haproxy-Server-State" in self.headers:
+                liveness_checks.append(self.path)
+                if len(liveness_checks) == 1:
+                    can_finish.wait()
+                    return
+            self.send_response(200)
+            self.send_header("Content-Length", "2")
+            self.end_headers()
+            if self.path == "/stream":
+                is_streaming.set()
+                can_finish.wait()
+            self.wfile.write(b"ok")
+
+    with ExitStack() as stack:
+        server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        stack.callback(can_finish.set)
+        threading.Thread(target=server.serve_forever, args=[0.001], daemon=True).start()
+        stack.callback(server.shutdown)
+        replacements = {" ssl crt /etc/plas/site.pem": "", "server 18s": "server 2s"}
+        replacements["check 24s"] = f"check {LIVENESS_TIMEOUT_S}s"
+        text = build_configuration([f"127.0.0.1:{server.server_port}"], port, replacements)
+        (path := tmp_path / "haproxy.cfg").write_text(text)
+        start_process(HAPROXY, "-db", "-f", path)
+        wait_until(lambda: is_listening(port))
+        url = f"http://127.0.0.1:{port}/stream"
+        response = stack.enter_context(httpx.stream("GET", url, trust_env=False))
+        wait_until(lambda: len(liveness_checks) > 2)
         can_finish.set()
         assert response.read() == b"ok"
 

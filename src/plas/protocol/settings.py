@@ -76,4 +76,7 @@ HOST_TIMEOUT_S = 4.0
 DISCONNECTED_HOST_LEASE_S = 1.0
 DISCONNECTED_HOST_TIMEOUT_S = 1.5
 STARTED_STREAM_TIMEOUT_S = 30.0
-"""A stream with output waits this long for a silent server or its host, since a retry breaks it."""
+"""A stream with output waits this long for a silent server, since a retry breaks it. After a
+partition of 20 s, TCP resumes the server's response at about 27 s."""
+STREAM_HOST_TIMEOUT_S = 24.0
+"""The same for a silent host, which reconnects within about 1 s of the partition's end."""

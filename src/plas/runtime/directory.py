@@ -103,7 +103,7 @@ class Directory:
     ) -> None:
         """`addresses` are tried beside those of `config` and `slot_maps` until one answers."""
         self.role = role
-        self.listener_id, self.is_gateway = "", False
+        self.node_id, self.listener_id, self.is_gateway = secrets.randbits(63), "", False
         """Those of `Ping`."""
         self.on_diversion: Callable[[float], None] = lambda _: None
         """Gets each positive `Announcement.diversion_s`."""
@@ -126,7 +126,6 @@ class Directory:
         self._map_request = map_request or MapRequest()
         self._checks_until_ping = 0
         self._checked_at, self._resumed_at = time.monotonic(), -PAUSE_S
-        self._node_id = secrets.randbits(63)
 
     @property
     def owners(self) -> list[Owner]:
@@ -212,7 +211,7 @@ class Directory:
         ping = Ping(self.role, version, self._host_summary, tick_count * HEARTBEAT_INTERVAL_S)
         if (offset_s := self._clock_offsets_s.get(connection)) is not None:
             ping.echoed_at = time.monotonic() + offset_s
-        ping.node_id, ping.listener_id = self._node_id, self.listener_id
+        ping.node_id, ping.listener_id = self.node_id, self.listener_id
         ping.is_gateway, ping.failures = self.is_gateway, list_failures()
         ping.positions = [
             ShardPosition(shard, owner.recovery_version, owner.epoch, owner.commit_number)

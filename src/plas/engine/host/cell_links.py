@@ -19,12 +19,14 @@ class CellLinks:
         self,
         config: ClusterConfig,
         own_cell: int,
+        incarnation: int,
         on_message: Callable[[int, AnyReply | CommandFrame | ServerAssignment], None],
         on_owner_change: Callable[[int, int], None],
     ) -> None:
         """The first argument of both callbacks is the cell."""
         self.slot_maps = SlotMapCache(config.build_initial_map())
         self._config = config
+        self._incarnation = incarnation
         self._on_message = on_message
         self._on_owner_change = on_owner_change
         self._map_request = MapRequest()
@@ -60,7 +62,7 @@ class CellLinks:
             self._tasks[cell] = start_background_task(self._directories[cell].run_remote)
 
     def _build_directory(self, cell: int) -> Directory:
-        return Directory(
+        directory = Directory(
             self._config,
             cell,
             "engine_host",
@@ -69,3 +71,5 @@ class CellLinks:
             partial(self._on_owner_change, cell),
             map_request=self._map_request,
         )
+        directory.node_id = self._incarnation  # See `Peers.host_silences_s`.
+        return directory

@@ -64,7 +64,9 @@ class EngineHost:
         self.clock = ModelClock(config.time_scale)
         self._alarm = Alarm(self.clock, self._advance_groups, FLUSH_INTERVAL_S)
         self._polls = PollTimer(self._send_reports)
-        self._links = CellLinks(config, cell, self._handle_message, self._handle_owner_change)
+        self._links = CellLinks(
+            config, cell, self._incarnation, self._handle_message, self._handle_owner_change
+        )
         self._attachments = Attachments(name, cell, self._create_group)
         self._groups: dict[ShardAddress, EngineGroup] = {}
         """The groups that send heartbeats."""

@@ -293,6 +293,7 @@ class SchedulerServer:
             shard.hosts.renews_leases = self.has_store()
             shard.hosts.hears_store = time.monotonic() - self.store_heartbeat_at < STORE_SILENCE_S
             shard.hosts.confirm_exits(self._peers.closed_hosts)
+            shard.hosts.apply_silences(self._peers.host_silences_s)
             shard.hosts.mark_slow_links(self._peers.slow_peers)
             shard.tick(now, is_reachable, time.time())
             if self.recovery_version:

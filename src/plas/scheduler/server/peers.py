@@ -16,6 +16,7 @@ from plas.scheduler.state.probes import PeerProbes
 RESPONSIVE_SILENT_TICKS = 4
 MAX_SILENT_TICKS = 24
 MAX_SILENT_PING_INTERVALS = 3
+MAX_HOST_SILENCE_S = 600.0
 
 logger = logging.getLogger(__name__)
 _NO_PING = Ping()
@@ -41,6 +42,8 @@ class Peers:
         """Their engines cannot work, so shards do not hear them, and retry their calls."""
         self.closed_hosts: dict[int, float] = {}
         """By incarnation, when each engine host closed its connection, unless it has returned."""
+        self.host_silences_s: dict[int, float] = {}
+        """By incarnation, the time since each engine host's last ping, without local pauses."""
         self._watched_hosts: dict[rpc.Connection, HostSummary] = {}
         """By each connection that watches one that has ended."""
         self._round_trips: PeerRoundTrips[int] = PeerRoundTrips()
@@ -76,6 +79,8 @@ class Peers:
 
     def record_ping(self, connection: rpc.Connection, ping: Ping) -> None:
         self.pings[connection] = ping
+        if ping.role == "engine_host":
+            self.host_silences_s[ping.node_id] = 0.0
         if ping.host is not None:
             self.closed_hosts.pop(ping.host.incarnation, None)
         if ping.echoed_at is not None:
@@ -120,6 +125,11 @@ class Peers:
         self.probes.count_tick()
         min_closed_at = time.monotonic() - STARTED_STREAM_TIMEOUT_S
         self.closed_hosts = {key: at for key, at in self.closed_hosts.items() if at > min_closed_at}
+        self.host_silences_s = {
+            key: silence_s + tick_s
+            for key, silence_s in self.host_silences_s.items()
+            if silence_s < MAX_HOST_SILENCE_S
+        }
         for connection, peer in list(self.ids.items()):
             interval_s = self.pings.get(connection, _NO_PING).interval_s
             if connection.silent_ticks * tick_s > interval_s > 0:

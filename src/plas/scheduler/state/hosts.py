@@ -1,6 +1,6 @@
 """Links from a shard's owner to engine hosts: generations, frame numbers and failure detection."""
 
-from collections.abc import Container
+from collections.abc import Container, Mapping
 
 import msgspec
 
@@ -10,7 +10,7 @@ from plas.protocol.settings import (
     DISCONNECTED_HOST_TIMEOUT_S,
     HEARTBEAT_INTERVAL_S,
     HOST_TIMEOUT_S,
-    STARTED_STREAM_TIMEOUT_S,
+    STREAM_HOST_TIMEOUT_S,
 )
 from plas.scheduler.state.commits import CommitQueue, Transaction
 from plas.scheduler.state.entities import Attempt, EngineHandle
@@ -19,9 +19,6 @@ from plas.scheduler.state.streams import may_have_started_stream
 # Generations and attempt IDs hold the epoch above this many bits, so they rise across takeovers.
 EPOCH_SHIFT = 40
 RESPONSIVE_HEARTBEAT_AGE_S = 1.0
-TAKEOVER_SILENCE_S = 7.0
-"""A host that a new owner has never heard can have been silent for this long at the takeover: for
-the store's failover, and then the former owner's lease."""
 MAX_FRAME_PROMPT_BYTES = 16 << 20
 
 
@@ -39,6 +36,8 @@ class HostLink(msgspec.Struct, eq=False):
     """Whether the commands that answer the snapshot have been sent. The lease waits for them."""
     last_sent_at: float | None = None
     heartbeat_age_s: float = 0.0
+    silence_s: float = 0.0
+    """Unlike `heartbeat_age_s`, it includes store outages and the time before a takeover."""
     timeout_s: float = HOST_TIMEOUT_S
     is_closed: bool = False
     """Whether the host has closed its connection before `timeout_s`, as it does when it exits."""
@@ -92,7 +91,8 @@ class HostLinks:
                 self._send_attachment(link)
             return
         link.peer = peer
-        link.heartbeat_age_s, link.timeout_s, link.is_closed = 0.0, HOST_TIMEOUT_S, False
+        link.heartbeat_age_s = link.silence_s = 0.0
+        link.timeout_s, link.is_closed = HOST_TIMEOUT_S, False
         self._start_generation(link)
 
     def accept_frame(self, frame: ReportFrame) -> HostLink | None:
@@ -100,7 +100,7 @@ class HostLinks:
         link = self._by_generation.get(frame.generation)
         if link is None or link.peer is None or frame.number < link.received_count:
             return None
-        link.heartbeat_age_s = 0.0
+        link.heartbeat_age_s = link.silence_s = 0.0
         if frame.number > link.received_count:
             self._start_generation(link)
             return None
@@ -134,6 +134,12 @@ class HostLinks:
         for link in self.by_incarnation.values():
             link.is_closed |= not link.generation and link.incarnation in incarnations
 
+    def apply_silences(self, silences_s: Mapping[int, float]) -> None:
+        """Use the scheduler's `silences_s` for the hosts that this owner has never heard."""
+        for link in self.by_incarnation.values():
+            if not link.generation:
+                link.silence_s = max(link.silence_s, silences_s.get(link.incarnation, 0.0))
+
     def mark_slow_links(self, slow_peers: Container[int | None]) -> None:
         for link in self.by_incarnation.values():
             for engine in link.engines.values():
@@ -165,13 +171,15 @@ class HostLinks:
                 self._send_frame(link, [], claims=self.claims)
         hears_any_host = any(map(is_responsive, links))
         lost_links = []
+        # A late tick means that this process stalled, which says nothing about the host.
+        elapsed_wall_s = min(elapsed_wall_s, 2 * HEARTBEAT_INTERVAL_S)
         for link in links:
+            link.silence_s += elapsed_wall_s
             # Otherwise this owner can be the one that is cut off, alone or with its zone's hosts.
             is_connected = self.hears_store and (hears_any_host or _needs_settlement(link))
             if not (is_connected or (link.is_closed and hears_any_host)):
                 continue
-            # A late tick means that this process stalled, which says nothing about the host.
-            link.heartbeat_age_s += min(elapsed_wall_s, 2 * HEARTBEAT_INTERVAL_S)
+            link.heartbeat_age_s += elapsed_wall_s
             if link.heartbeat_age_s <= link.timeout_s:
                 continue
             lost_links.append(link)
@@ -240,8 +248,7 @@ def _needs_settlement(link: HostLink) -> bool:
 
 def awaits_host(link: HostLink, attempt: Attempt) -> bool:
     """Return whether `attempt` stays open although its host is lost, because that can return."""
-    silence_s = link.heartbeat_age_s + (0.0 if link.generation else TAKEOVER_SILENCE_S)
-    can_return = not link.is_closed and silence_s <= STARTED_STREAM_TIMEOUT_S
+    can_return = not link.is_closed and link.silence_s <= STREAM_HOST_TIMEOUT_S
     return can_return and may_have_started_stream(attempt)
 
 
