@@ -16,6 +16,7 @@ import numpy as np
 
 from plas.bench.chaos.sandbox import Sandbox
 from plas.bench.live.chat import TOOLS
+from plas.bench.live.chat_transport import build_proxy_headers
 from plas.bench.peers.engines import Fleet, deploy_engines
 from plas.bench.prompt_text import generate_text
 from plas.deploy.local import LocalCluster
@@ -33,6 +34,7 @@ async def run_turns(url: str, session_id: str, message_count: int, turn_count: i
         for index in range(turn_count):
             messages.append({"role": "user", "content": generate_text(f"turn {index}", 100)})
             body, headers = msgspec.json.encode(request), {"X-Session-Id": session_id}
+            headers |= build_proxy_headers()
             started_at = time.monotonic()
             async with client.post("/v1/chat/completions", data=body, headers=headers) as response:
                 lines = [line async for line in response.content if line.startswith(b"data: {")]

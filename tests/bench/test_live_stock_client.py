@@ -3,6 +3,7 @@
 import json
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest.mock import ANY
 
 import pytest
 
@@ -50,7 +51,8 @@ def test_headers_of_a_chat_completion(tmp_path, options, expected_headers):
         )
         server.shutdown()
     assert process.returncode == 0, process.stderr
-    assert server.requests == [{"X-Tenant-Id": "t"} | expected_headers]
+    proxy_headers = {"X-Plas-Request-Id": ANY, "X-Plas-Request-Time": ANY}
+    assert server.requests == [{"X-Tenant-Id": "t"} | proxy_headers | expected_headers]
 
 
 def test_a_program_is_complete_without_finish():

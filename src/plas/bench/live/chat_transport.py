@@ -1,6 +1,7 @@
 """HTTP requests to OpenAI-compatible endpoints, with retries and failover."""
 
 import asyncio
+import secrets
 import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
@@ -22,6 +23,14 @@ IDLE_CONNECTION_TIMEOUT_S = 4.0
 
 class IncompleteResponseError(Exception):
     """A stream ended without its final event, so the request must be repeated."""
+
+
+def build_proxy_headers() -> dict[str, str]:
+    """Return what the supplied proxies add to one request. A call's path depends on it."""
+    return {
+        "X-Plas-Request-Id": secrets.token_hex(16),
+        "X-Plas-Request-Time": str(int(time.time())),
+    }
 
 
 def _read_retry_after_s(response: aiohttp.ClientResponse) -> float | None:
@@ -68,8 +77,8 @@ class ChatTransport:
             index, delay_s = self._url_index, RETRY_DELAY_S
             url = f"{self._urls[index]}/v1/chat/completions"
             try:
-                session = self._sessions[index]
-                async with session.post(url, data=build_body(), headers=headers) as response:
+                session, all_headers = self._sessions[index], headers | build_proxy_headers()
+                async with session.post(url, data=build_body(), headers=all_headers) as response:
                     if response.status == 200:
                         return await read_response(response)
                     retry_after_s = _read_retry_after_s(response)

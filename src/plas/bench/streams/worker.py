@@ -13,6 +13,7 @@ import msgspec
 from xxhash import xxh3_64
 
 from plas.bench.live.chat import SESSION_ID_HEADER
+from plas.bench.live.chat_transport import build_proxy_headers
 from plas.bench.live.throughput_worker import ThroughputJob, ThroughputUpdate
 from plas.bench.live.workers import WorkerLink
 from plas.bench.prompt_text import generate_text
@@ -114,6 +115,7 @@ class _StreamWorker:
         token_count = max(2, round(traffic.output_tokens * self._rng.uniform(1 / 3, 5 / 3)))
         fields = {api_format.array_name: session.items, api_format.limit_name: token_count}
         headers = {SESSION_ID_HEADER: session.session_id, "Content-Type": "application/json"}
+        headers |= build_proxy_headers()
         body, sent_at = _encode(fields | self._fields), time.monotonic()
         async with client.post(next(self._urls), data=body, headers=headers) as response:
             if response.status in (429, 503):
