@@ -23,6 +23,11 @@ class Connection(RecordingConnection):
         return "127.0.0.1"
 
 
+def deliver_messages(server, connection, messages):
+    server.receive_messages(connection, messages)
+    server._handle_inbox(0)
+
+
 @pytest.fixture
 def server():
     with closing(MemoryStore()) as database:
@@ -40,7 +45,7 @@ def server():
 )
 def test_retention_clock_needs_a_gateway_and_ignores_steps(server, monkeypatch, ping, step_s):
     server.accept_connection(connection := Connection())
-    server._messages._handle_messages(connection, [ping])
+    deliver_messages(server, connection, [ping])
     clock = server.shards[0].retention_clock
     initial_uptime_s, unix_s, monotonic_s = clock.uptime_s, time.time(), time.monotonic()
     server.store_heartbeat_at = monotonic_s + 10
@@ -56,14 +61,14 @@ def test_host_is_ignored_while_each_lease_ends_before_it_arrives(server, round_t
     server.accept_connection(connection := Connection())
     for _ in range(SAMPLE_COUNT):
         ping = Ping("engine_host", echoed_at=time.monotonic() - round_trip_s)
-        server._messages._handle_messages(connection, [ping])
+        deliver_messages(server, connection, [ping])
     server._tick_shards(expires_programs=False)
-    server._messages._handle_messages(connection, [Hello(0, "host", 1, 0)])
+    deliver_messages(server, connection, [Hello(0, "host", 1, 0)])
     assert bool(server.shards[0].hosts.by_incarnation) == is_heard
 
 
 def test_node_that_connects_under_two_addresses_counts_once(server):
     for node_id in (1, 1, 2):
         server.accept_connection(connection := Connection())
-        server._messages._handle_messages(connection, [Ping("gateway", node_id=node_id)])
+        deliver_messages(server, connection, [Ping("gateway", node_id=node_id)])
     assert server.count_responsive_peers("gateway") == 2

@@ -152,8 +152,9 @@ def test_exception_discards_only_its_shard_before_another_commit(method_name):
 
         setattr(shard, method_name, apply_half_of_a_change)
         ticks = asyncio.create_task(server.run_ticks())
-        if method_name != "tick":
+        if method_name == "handle_request":
             server.receive_messages(connection, [build_submit(1)])
+        elif method_name == "handle_disconnect":
             server.forget_connection(connection)
         await wait_until(lambda: list(server.shards) == [1])
         server.accept_connection(connection := RecordingConnection())

@@ -10,7 +10,7 @@ from tests.store.servers import wait_until
 __all__ = ["store"]
 
 
-def test_unsubscription_passes_a_backlog_and_follows_it_too(store):
+def test_unsubscription_passes_a_backlog_and_follows_its_request_at_once(store):
     async def receive_backlog():
         store.is_available = True
         server, gateway, task = start_server(store)
@@ -21,7 +21,7 @@ def test_unsubscription_passes_a_backlog_and_follows_it_too(store):
         requests.append(calls.Unsubscribe(0, 0, "tenant", "program"))
         server.receive_messages(gateway, requests)
         await wait_until(lambda: len(handled) >= len(requests))
-        assert handled == [requests[-1], *requests]
+        assert handled == [requests[-1], requests[0], requests[-1], *requests[1:-1]]
         task.cancel()
 
     asyncio.run(receive_backlog())

@@ -39,6 +39,8 @@ from plas.runtime.config import ClusterConfig
 
 REDIRECT_DELAY_S = 0.02
 """The pause before a resend while this gateway and a shard have different slot maps."""
+DEFERRAL_S, DEFERRED_COUNT, DEFERRED_BYTES = 0.1, 512, 8 << 20
+"""In each such interval, an overloaded shard gets this many rejected resends again."""
 CLOCK_RESOLUTION_S = 0.002
 COMPRESSION_DELAY_S, COMPRESSION_SHARE = 10.0, 0.25
 """A body is compressed after this time, while bodies fill this share of `buffered_bytes`. At a
@@ -112,6 +114,7 @@ class Owners:
         operation.request = request
         operation.resubmit = resubmit
         operation.is_admitted, operation.previewed_attempt = False, None
+        operation.is_resent = False
         operation.map_version = self.slot_maps.current.version
         operation.queue = queue
         operation.owner_epoch = queue.owner.epoch
@@ -197,6 +200,7 @@ class Owners:
     def _resend(self, operation: Operation, request: Request | ShardRequest) -> None:
         self._unsubscribe(operation)
         operation.request = request
+        operation.is_resent |= request.request_id > 0
         if type(request) is Submit:
             request.is_first_send = False
         if operation.unconfirmed_since is None:
@@ -217,6 +221,27 @@ class Owners:
             self.resend_count += was_sent and queue.owner.connection is not None
             # The previous message can still be in the outbox of a connection.
             self._resend(operation, copy(operation.request))
+
+    def _defer_resend(self, operation: Operation) -> None:
+        """An overload rejects only new work. The operation still has its deadline."""
+        operation.unconfirmed_since = operation.unconfirmed_since or self._loop.time()
+        if not operation.queue.deferred:
+            self._loop.call_later(DEFERRAL_S, self._resend_deferred, operation.queue)
+        if operation.is_admitted:
+            operation.queue.deferred.appendleft(operation)
+        else:
+            operation.queue.deferred.append(operation)
+
+    def _resend_deferred(self, queue: ShardQueue) -> None:
+        count = size_bytes = 0
+        while queue.deferred and count < DEFERRED_COUNT and size_bytes < DEFERRED_BYTES:
+            operation = queue.deferred.popleft()
+            if operation in queue.operations and operation.connection is None:
+                self._resend(operation, copy(operation.request))
+                count += 1
+                size_bytes += len(getattr(operation.request, "content", b""))
+        if queue.deferred:
+            self._loop.call_later(DEFERRAL_S, self._resend_deferred, queue)
 
     def _reroute(self, operation: Operation, address: ShardAddress | None = None) -> None:
         """Resend a pending request for a program to `address`, or else to its slot's shard."""
@@ -459,6 +484,8 @@ class Owners:
         operation.connection = None
         if error.code == "not_owner":  # The next owner's announcement triggers the resend.
             operation.unconfirmed_since = operation.unconfirmed_since or self._loop.time()
+        elif error.code == "scheduler_overloaded" and operation.is_resent:
+            self._defer_resend(operation)
         elif error.code == "scheduler_overloaded":
             self.fail(operation, build_unavailable_error(error.code, error.message))
         elif operation.is_admitted and error.code in ("program_not_found", "call_not_found"):

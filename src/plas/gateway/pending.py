@@ -2,6 +2,7 @@
 
 import asyncio
 from abc import ABC, abstractmethod
+from collections import deque
 from collections.abc import Callable
 
 import msgspec
@@ -26,6 +27,7 @@ class Operation(ABC):
         "connection",
         "fallback_id",
         "is_admitted",
+        "is_resent",
         "map_version",
         "model_usage",
         "owner_epoch",
@@ -50,6 +52,8 @@ class Operation(ABC):
     resubmit: Resubmitter | None
     is_admitted: bool
     """Whether `request` is the `GetCall` that has replaced an admitted `Submit`."""
+    is_resent: bool
+    """Whether an owner can have accepted an earlier send of it."""
     fallback_id: str
     """The program ID to try if that of `request` is unknown, or ""."""
     retry_key: bytes
@@ -119,6 +123,8 @@ class ShardQueue:
         self.operations: dict[Operation, None] = {}
         """In order of arrival, so that a call is resent after its dependencies."""
         self.abandonments = RecentAbandonments()
+        self.deferred: deque[Operation] = deque()
+        """Resends that an overloaded owner has rejected."""
 
 
 class FutureOperation(Operation):

@@ -220,12 +220,13 @@ class SchedulerServer:
         connection.send(self.build_announcement())
 
     def forget_connection(self, connection: rpc.Connection) -> None:
-        self._handle_inbox(len(self._inbox.requests))
+        self._messages.handle_last_messages(connection)
         is_silent = self._peers.has_timed_out(connection, HEARTBEAT_INTERVAL_S)
         peer, watched_peer = self._peers.remove_connection(connection)
         self.update_shards(lambda shard: shard.handle_disconnect(peer, is_silent))
         if connection.is_closed_by_peer:
             self.update_shards(lambda shard: shard.hosts.confirm_close(watched_peer))
+        self._has_events.set()
 
     def count_responsive_peers(self, role: PeerRole) -> int:
         return self._peers.count_responsive_peers(role)
@@ -239,12 +240,16 @@ class SchedulerServer:
         self._message_count += len(messages)
         self._has_events.set()
         if self._messages.queue_messages(connection, messages):
-            self._handle_inbox(0, connection)
+            self._messages.handle_early_messages(connection)
+            self._send_early_output()
 
-    def _handle_inbox(
-        self, max_request_count: int, only_connection: rpc.Connection | None = None
-    ) -> None:
-        self._messages.handle_inbox(max_request_count, only_connection)
+    def _handle_inbox(self, max_request_count: int) -> bool:
+        """Return whether work is left for the next event."""
+        has_backlog = self._messages.handle_inbox(max_request_count)
+        self._send_early_output()
+        return has_backlog
+
+    def _send_early_output(self) -> None:
         self.update_shards(self._start_lookup)
         with contain_errors("task", "the report to the balancer"):
             self.balancing.report_news()
@@ -318,7 +323,7 @@ class SchedulerServer:
                 await asyncio.sleep(0)
                 self._has_events.clear()
                 deadline = time.monotonic() + self._commit_interval_s / self._cycles_per_commit
-                self._handle_inbox(MAX_REQUESTS_PER_COMMIT // self._cycles_per_commit)
+                has_backlog = self._handle_inbox(MAX_REQUESTS_PER_COMMIT // self._cycles_per_commit)
                 if self._store_error is not None:
                     raise self._store_error
                 slot_map, shards = self.slot_maps.current, self.shards.values()
@@ -330,7 +335,7 @@ class SchedulerServer:
                     self._has_events.set()  # The next cycle commits what this one has changed.
                 elif self._pipeline.has_capacity():
                     is_busy = self._start_commit()
-                if self._inbox.requests:
+                if has_backlog:
                     self._has_events.set()
                 elif is_busy:
                     await asyncio.sleep(deadline - time.monotonic())

@@ -2,15 +2,23 @@
 
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Protocol, TypeVar
 
 from plas.protocol import rpc
 from plas.protocol.balancing import LoadReport
 from plas.protocol.base import Reply
-from plas.protocol.calls import Error, Request, Submit, SupplyPrompt, Unsubscribe
+from plas.protocol.calls import (
+    Error,
+    GetCall,
+    ProgramRequest,
+    Request,
+    Submit,
+    SupplyPrompt,
+    Unsubscribe,
+)
 from plas.protocol.engines import PreviewBatches, Progress
-from plas.protocol.failures import contain_errors, list_failures, record_failure
+from plas.protocol.failures import contain_errors, list_failures
 from plas.protocol.frames import Hello, ReportFrame
 from plas.protocol.slots import SlotMap
 from plas.protocol.statistics import GetStats, ShardStats
@@ -24,23 +32,27 @@ from plas.protocol.wire import (
     ToScheduler,
     WatchConnection,
 )
+from plas.runtime.budget import CpuBudget
 from plas.runtime.config import ClusterConfig
 from plas.scheduler.server.balancing import BalancingDriver, Scheduler
 from plas.scheduler.server.cell_monitor import CellMonitor
 from plas.scheduler.server.clock import WallClock
-from plas.scheduler.server.inbox import Inbox, QueuedRequest
+from plas.scheduler.server.inbox import Inbox, QueuedRequest, has_priority
 from plas.scheduler.server.peers import Peers
 from plas.scheduler.server.pipeline import (
     CommitPipeline,
 )
 from plas.scheduler.server.server_assigner import ServerAssigner
 from plas.scheduler.server.shard_failures import ShardFailures
-from plas.scheduler.server.stats_reply import build_stats
+from plas.scheduler.server.stats_queries import Query, StatsQueries
+from plas.scheduler.server.stats_reply import ProgramScan, build_stats
 from plas.scheduler.shard import Shard
 from plas.store.rollback import RollbackDetector
 
 # Every request holds memory until its commit ends, which takes as long as an outage of the store.
 MAX_BACKLOG_BYTES = 128 << 20
+RESERVED_BACKLOG_BYTES = 128 << 20
+"""This is added for the requests that are no new work, such as resends of admitted calls."""
 MIN_PREVIEWS_PER_GATEWAY = 8
 """A frame costs as much as this many previews. Fewer wait for others until the next commit."""
 INTERNAL_ERROR_VERSION = 6
@@ -48,7 +60,7 @@ INTERNAL_ERROR_VERSION = 6
 FOLLOW_UP_TYPES = (Unsubscribe, SupplyPrompt)
 """These requests have no reply, and their ID is that of a waiting request."""
 
-NodeMessage = Ping | Probe | SlotMap | WatchConnection | LoadReport | ServerClaim
+NodeMessage = Probe | SlotMap | WatchConnection | LoadReport | ServerClaim
 """These address no shard."""
 T = TypeVar("T")
 
@@ -86,6 +98,13 @@ def _count_previews(message: ToScheduler) -> float:
     return preview_count
 
 
+def _get_backlog_limit_bytes(request: ProgramRequest | GetUsage) -> float:
+    if type(request) is SupplyPrompt:  # The shard has asked for it.
+        return math.inf
+    is_old_work = has_priority(request) or (type(request) is GetCall and request.wait)
+    return MAX_BACKLOG_BYTES + (RESERVED_BACKLOG_BYTES if is_old_work else 0)
+
+
 def _find_session_hint(shard: Shard, request: Submit) -> Reply | None:
     return shard.admission.find_session_hint(request)
 
@@ -111,6 +130,7 @@ class MessageHandler:
         self._pipeline = pipeline
         self._inbox = inbox
         self._server_assigner = ServerAssigner()
+        self._queries = StatsQueries(self._send_stats, scheduler.read_clock)
 
     def queue_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> bool:
         """Return whether the messages of `connection` should not wait for the next commit."""
@@ -118,9 +138,11 @@ class MessageHandler:
         if self._scheduler.failures.has_suspects:
             messages = [item for item in messages if not self._refuse_request(connection, item)]
         for message in messages:
-            if not isinstance(message, Request):
+            if not isinstance(message, (Request, GetUsage)):
                 inbox.add_message(connection, message)
                 preview_count += _count_previews(message)
+            elif type(message) is Unsubscribe:
+                inbox.add_unsubscribe(connection, message)
             elif (
                 type(message) is Submit
                 and message.is_session_alias
@@ -130,10 +152,8 @@ class MessageHandler:
                 connection.send(hint)
             elif (
                 size_bytes := inbox.request_bytes + self._pipeline.backlog_bytes
-            ) < MAX_BACKLOG_BYTES or type(message) in FOLLOW_UP_TYPES:
+            ) < MAX_BACKLOG_BYTES or size_bytes < _get_backlog_limit_bytes(message):
                 inbox.add_request(connection, message)
-                if type(message) is Unsubscribe:  # It also passes a backlog, as host reports do.
-                    inbox.add_message(connection, message)
             elif message.shard in self._scheduler.shards:
                 text = f"scheduler {self._name} has {size_bytes} uncommitted bytes"
                 connection.send(Error(message.request_id, "scheduler_overloaded", text))
@@ -159,48 +179,73 @@ class MessageHandler:
             Error(request_id, "internal_error" if has_code else "outcome_unknown", text)
         )
 
-    def handle_inbox(self, max_request_count: int, only_connection: rpc.Connection | None) -> None:
-        for connection, messages in self._inbox.take_messages(only_connection).items():
-            self._handle_messages(connection, messages)
-        if max_request_count and self._inbox.requests:
+    def handle_inbox(self, max_request_count: int) -> bool:
+        """Give each kind of work one budget. Return whether the next event should continue."""
+        self._handle_messages(self._inbox.take_round())
+        if self._inbox.has_backlog():
             self._handle_requests(self._inbox.take_requests(max_request_count))
+        is_scanning = self._queries.answer_queries()
+        return is_scanning or self._inbox.has_backlog() or self._inbox.has_messages()
 
-    def _handle_requests(self, requests: list[QueuedRequest]) -> None:
-        peers, now = self._peers.ids, self._scheduler.read_clock()
-        for connection, request, size_bytes in requests:
+    def handle_early_messages(self, connection: rpc.Connection) -> None:
+        self._handle_messages(self._inbox.take_early_messages(connection))
+
+    def handle_last_messages(self, connection: rpc.Connection) -> None:
+        """Its requests, and its messages beyond one budget, are lost as if in the network."""
+        self.handle_early_messages(connection)
+        self._inbox.discard_messages(connection)
+
+    def _handle_requests(self, requests: Iterator[QueuedRequest]) -> None:
+        peers, now, budget = self._peers.ids, self._scheduler.read_clock(), CpuBudget()
+        for queued in requests:
+            request = queued.request
+            if (peer := peers.get(queued.connection)) is None:
+                continue
             if (shard := self._scheduler.shards.get(request.shard)) is not None:
-                self._pipeline.backlog_bytes += size_bytes
+                self._pipeline.backlog_bytes += queued.size_bytes
                 try:
-                    shard.handle_request(peers[connection], request, now)
+                    if isinstance(request, GetUsage):
+                        shard.handle_usage_request(peer, request, now)
+                    else:
+                        shard.handle_request(peer, request, now)
+                    if queued.unsubscribe is not None:
+                        shard.handle_request(peer, queued.unsubscribe, now)
                 except Exception as error:
                     self._scheduler.discard_shard(shard.index, error)
             elif type(request) not in FOLLOW_UP_TYPES:
-                self._reject_as_not_owner(connection, request.request_id, request.shard)
+                self._reject_as_not_owner(queued.connection, request.request_id, request.shard)
+            if budget.is_spent():
+                return
 
     def _reject_as_not_owner(self, connection: rpc.Connection, request_id: int, shard: int) -> None:
         text = f"scheduler {self._name} does not own shard {shard}"
         connection.send(Error(request_id, "not_owner", text))
 
-    def _handle_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
-        peer, now = self._peers.ids[connection], self._scheduler.read_clock()
-        for message in messages:
+    def _handle_messages(self, messages: Iterator[tuple[rpc.Connection, ToScheduler]]) -> None:
+        while self._inbox.pings:
+            with contain_errors("task", "the handler of a Ping"):
+                self._handle_ping(*self._inbox.pings.popleft())
+        scheduler, now, budget = self._scheduler, self._scheduler.read_clock(), CpuBudget()
+        for connection, message in messages:
+            assert not isinstance(message, Ping)
             if isinstance(message, NodeMessage):
                 with contain_errors("task", f"the handler of a {type(message).__name__}"):
                     self._handle_node_message(connection, message, now)
-            elif (shard := self._scheduler.shards.get(message.shard)) is None:
+            elif (shard := scheduler.shards.get(message.shard)) is None:
                 if not isinstance(message, (ReportFrame, Hello, Unsubscribe)):
                     self._reject_as_not_owner(connection, message.request_id, message.shard)
             elif isinstance(message, GetStats):
-                self._send_stats(connection, shard, message, now)
+                self._queries.add_query(connection, shard, message)
             else:
-                self._scheduler.update_shard(shard, self._handle_shard_message, peer, message, now)
+                peer = self._peers.ids[connection]
+                scheduler.update_shard(shard, self._handle_shard_message, peer, message, now)
+            if budget.is_spent():
+                return
 
     def _handle_node_message(
         self, connection: rpc.Connection, message: NodeMessage, now: float
     ) -> None:
-        if isinstance(message, Ping):
-            self._handle_ping(connection, message)
-        elif isinstance(message, Probe):
+        if isinstance(message, Probe):
             self._peers.probes.record_answer(self._peers.ids[connection], message.number)
             self._scheduler.update_shards(lambda shard: shard.release_probed_retries(now))
         elif isinstance(message, SlotMap):
@@ -223,10 +268,8 @@ class MessageHandler:
             shard.handle_hello(peer, message)
         elif isinstance(message, Unsubscribe):
             shard.handle_request(peer, message, now)
-        elif isinstance(message, GetUsage):
-            shard.handle_usage_request(peer, message, now)
         else:
-            assert not isinstance(message, (Request, GetStats))
+            assert not isinstance(message, (Request, GetStats, GetUsage))
             shard.handle_resize_request(peer, message, now)
 
     def _handle_ping(self, connection: rpc.Connection, ping: Ping) -> None:
@@ -242,20 +285,23 @@ class MessageHandler:
         if ping.role == "remote":
             connection.send(self._scheduler.build_announcement())
 
-    def _send_stats(
-        self, connection: rpc.Connection, shard: Shard, request: GetStats, now: float
-    ) -> None:
-        try:
-            connection.send(self._build_stats(shard, request, now))
-        except Exception as error:
-            record_failure("statistics", f"the statistics of shard {shard.index}", error)
-            self._send_internal_error(connection, request.request_id, "the statistics have failed")
+    def _send_stats(self, query: Query, scan: ProgramScan | None) -> None:
+        connection, shard, request_id = query.connection, query.shard, query.request.request_id
+        if self._scheduler.shards.get(shard.index) is not shard:
+            self._reject_as_not_owner(connection, request_id, shard.index)
+            return
+        if scan is not None:
+            with contain_errors("statistics", f"the statistics of shard {shard.index}"):
+                connection.send(self._build_stats(shard, query.request, scan))
+                return
+        self._send_internal_error(connection, request_id, "the statistics have failed")
 
-    def _build_stats(self, shard: Shard, request: GetStats, now: float) -> ShardStats:
+    def _build_stats(self, shard: Shard, request: GetStats, scan: ProgramScan) -> ShardStats:
         stats = build_stats(
             shard,
             request,
-            now,
+            self._scheduler.read_clock(),
+            scan=scan,
             owner=self._name,
             store_heartbeat_age_s=time.monotonic() - self._scheduler.store_heartbeat_at,
             store_status=self._scheduler.monitor.store_status,

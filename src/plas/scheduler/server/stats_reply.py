@@ -1,11 +1,10 @@
 """Builds the reply to `GetStats` from a shard's current state and its statistics.
 
-Every gateway of a cell polls each shard, so only `include_activity` and `program_query` visit the
-live programs.
+Every gateway of a cell polls each shard, so only `scan_programs` visits the live programs.
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from itertools import islice
 from operator import attrgetter
 from typing import Literal
@@ -25,6 +24,7 @@ from plas.protocol.statistics import (
     Histogram,
     Histograms,
     HostStats,
+    ProgramRankings,
     ShardActivity,
     ShardLoad,
     ShardStats,
@@ -36,7 +36,7 @@ from plas.protocol.tiers import sum_tiers
 from plas.scheduler.pools.engines import sum_speeds
 from plas.scheduler.pools.pool import ModelPool, sum_counters
 from plas.scheduler.pools.statistics import Interval, get_size_group
-from plas.scheduler.server.program_ranking import rank_programs
+from plas.scheduler.server.program_ranking import iterate_chunks, rank_programs
 from plas.scheduler.shard import Shard
 from plas.scheduler.state.entities import EngineHandle
 from plas.scheduler.state.hosts import HostLink, is_responsive
@@ -49,6 +49,27 @@ STORE_TIMEOUT_S = 2.0
 _get_attempt_model = attrgetter("member.model")
 
 
+class ProgramScan(msgspec.Struct):
+    """The parts of a reply that `include_activity` and `program_query` ask for."""
+
+    activities: dict[str | None, ShardActivity] = {}
+    """By model. None stands for the whole shard."""
+    rankings: ProgramRankings | None = None
+
+
+def scan_programs(
+    shard: Shard, request: GetStats, read_clock: Callable[[], float], scan: ProgramScan
+) -> Iterator[None]:
+    """Fill `scan` in short steps, between which the shard can change."""
+    if request.include_activity:
+        pools = shard.pools.list_active()
+        for pool in (None, *(pools if len(pools) > 1 else ())):
+            activity = yield from _Scope(shard, pool, read_clock()).collect_activity(read_clock)
+            scan.activities[pool.model if pool else None] = activity
+    if request.program_query is not None:
+        scan.rankings = yield from rank_programs(shard, request.program_query, read_clock)
+
+
 def build_stats(
     shard: Shard,
     request: GetStats,
@@ -57,8 +78,14 @@ def build_stats(
     owner: str = "",
     store_heartbeat_age_s: float = 0.0,
     store_status: StoreStatus | None = None,
+    scan: ProgramScan | None = None,
 ) -> ShardStats:
-    """`store_heartbeat_age_s` is the wall time since the store last answered the scheduler."""
+    """`store_heartbeat_age_s` is the wall time since the store last answered the scheduler.
+
+    Without `scan`, this runs a whole one.
+    """
+    if scan is None:
+        list(scan_programs(shard, request, lambda: now, scan := ProgramScan()))
     statistics, served_pools = shard.statistics, shard.pools.list_active()
     commit_age_s = (now - (statistics.commit_started_at or now)) / statistics.time_scale
     has_store = max(store_heartbeat_age_s, commit_age_s) < STORE_TIMEOUT_S
@@ -67,11 +94,12 @@ def build_stats(
         running_counts.update(map(_get_attempt_model, link.attempts.values()))
     stats = _Scope(shard, None, now).build_stats(request, owner, has_store, running_counts)
     if len(served_pools) > 1:
-        scopes = (_Scope(shard, pool, now) for pool in served_pools)
-        stats.pools = [s.build_stats(request, owner, has_store, running_counts) for s in scopes]
+        for pool in served_pools:
+            part = _Scope(shard, pool, now).build_stats(request, owner, has_store, running_counts)
+            part.activity = scan.activities.get(pool.model)
+            stats.pools.append(part)
     stats.load.store = store_status
-    if request.program_query is not None:
-        stats.programs = rank_programs(shard, request.program_query, now)
+    stats.activity, stats.programs = scan.activities.get(None), scan.rankings
     if request.recording_offset is not None:
         stats.recorded_calls = statistics.recorder.read_calls(request.recording_offset, now)
     return stats
@@ -132,7 +160,6 @@ class _Scope:
             model=served_pools[0].model if len(served_pools) == 1 else "",
             context_tokens=max(pool.engines.find_max_context_tokens() for pool in served_pools),
             variants=sorted(set().union(*(p.engines.variants.listed_names for p in served_pools))),
-            activity=self._collect_activity() if request.include_activity else None,
         )
 
     def _covers(self, model: str) -> bool:
@@ -196,12 +223,14 @@ class _Scope:
             program_slowdowns=list(map(_sum_histogram, slowdowns)),
         )
 
-    def _collect_activity(self) -> ShardActivity:
+    def collect_activity(
+        self, read_clock: Callable[[], float]
+    ) -> Generator[None, None, ShardActivity]:
         intervals = self._list_intervals(SLOWDOWN_WINDOW_S)
         return ShardActivity(
-            tenants=self._sum_tenants(),
+            tenants=(yield from self._sum_tenants()),
             rejected_tenants=self._rejection_log.list_tenants(self._unix_s),
-            slowdown_counts=self._count_slowdowns(intervals),
+            slowdown_counts=(yield from self._count_slowdowns(intervals, read_clock)),
             unadmitted_program_count=sum(item.unadmitted_program_count for item in intervals),
             engines=self._sum_engines(),
         )
@@ -213,24 +242,28 @@ class _Scope:
                 window.engines[name].add(totals)
         return dict(window.engines)
 
-    def _sum_tenants(self) -> dict[str, TenantStats]:
+    def _sum_tenants(self) -> Generator[None, None, dict[str, TenantStats]]:
         window = Interval(self._now, 0)
         for interval in reversed(self._list_intervals(TENANT_WINDOW_S)):
             for tenant, stats in interval.tenants.items():
                 window.get_tenant(tenant).add(stats)
-        for tenant, program_count in Counter(map(attrgetter("tenant"), self._programs)).items():
-            window.get_tenant(tenant).live_program_count += program_count
         for tenant, program_count in self._list_queues():
             window.get_tenant(tenant).queued_program_count += program_count
-        for program in filter(attrgetter("open_calls"), self._programs):
-            stats = window.get_tenant(program.tenant)
-            open_count = sum(self._covers(c.member.model) for c in program.open_calls.values())
-            running_count = sum(self._covers(a.member.model) for a in program.attempts.values())
-            stats.running_call_count += running_count
-            stats.waiting_call_count += max(0, open_count - running_count)
+        for chunk in iterate_chunks(self._programs):
+            for tenant, program_count in Counter(map(attrgetter("tenant"), chunk)).items():
+                window.get_tenant(tenant).live_program_count += program_count
+            for program in filter(attrgetter("open_calls"), chunk):
+                stats = window.get_tenant(program.tenant)
+                open_count = sum(self._covers(c.member.model) for c in program.open_calls.values())
+                running_count = sum(self._covers(a.member.model) for a in program.attempts.values())
+                stats.running_call_count += running_count
+                stats.waiting_call_count += max(0, open_count - running_count)
+            yield
         return window.tenants
 
-    def _count_slowdowns(self, intervals: list[Interval]) -> list[dict[float, int]]:
+    def _count_slowdowns(
+        self, intervals: list[Interval], read_clock: Callable[[], float]
+    ) -> Generator[None, None, list[dict[float, int]]]:
         """Include a sample of the live programs: slow ones, and stock clients', do not end."""
         counts: list[Counter[float]] = [Counter() for _ in CALL_COUNT_LABELS]
         for interval in intervals:
@@ -238,16 +271,19 @@ class _Scope:
                 counts[group][rounded_slowdown] += count
         started_at = min(interval.started_at for interval in intervals)
         stride = 1 + len(self._programs) // MAX_SAMPLED_PROGRAMS
-        for program in islice(self._programs, 0, None, stride):
-            pool, slowdown = self._shard.pools.by_model[program.get_member().model], None
-            if program.record.is_batch or not self._covers(pool.model):
-                continue
-            if program.open_calls:
-                slowdown = estimate_open_slowdown(program, pool.statistics.mean_call_s, self._now)
-            elif program.last_active_at >= started_at:
-                slowdown = estimate_slowdown(program)
-            if slowdown is not None:
-                counts[get_size_group(program)][round_slowdown(slowdown)] += stride
+        for chunk in iterate_chunks(islice(self._programs, 0, None, stride)):
+            now = read_clock()
+            for program in chunk:
+                pool, slowdown = self._shard.pools.by_model[program.get_member().model], None
+                if program.record.is_batch or not self._covers(pool.model):
+                    continue
+                if program.open_calls:
+                    slowdown = estimate_open_slowdown(program, pool.statistics.mean_call_s, now)
+                elif program.last_active_at >= started_at:
+                    slowdown = estimate_slowdown(program)
+                if slowdown is not None:
+                    counts[get_size_group(program)][round_slowdown(slowdown)] += stride
+            yield
         return list(map(dict, counts))
 
 
