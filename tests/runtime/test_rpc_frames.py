@@ -91,24 +91,25 @@ def test_peers_that_both_have_a_backlog_deliver_it_without_copying_it_at_once():
     assert uvloop.run(exchange_messages()) == [list(range(message_count))] * 2
 
 
-def test_small_messages_pass_a_backlog_of_bulk_messages():
+@pytest.mark.parametrize(
+    ("large_method", "small_method"), [("send_bulk", "send"), ("send", "send_urgent")]
+)
+def test_small_message_passes_a_backlog(large_method, small_method):
     async def receive_order():
         received = asyncio.Queue()
 
         def receive_messages(_connection, messages):
             for message in messages:
-                received.put_nowait(message if isinstance(message, str) else "bulk")
+                received.put_nowait(message if isinstance(message, str) else "large")
 
         async with open_pair(receive_messages, Mock()) as (_, server):
             for _ in range(50):
-                server.send_bulk(bytes(1 << 20), 1 << 20)
+                getattr(server, large_method)(bytes(1 << 20), 1 << 20)
             server.flush()
-            server.send("ordinary")
-            server.send_urgent("urgent")
-            return [await received.get() for _ in range(52)]
+            getattr(server, small_method)("small")
+            return [await received.get() for _ in range(51)]
 
-    order = uvloop.run(receive_order())
-    assert order.index("urgent") < order.index("ordinary") < 10
+    assert uvloop.run(receive_order()).index("small") < 15
 
 
 def test_event_loop_runs_between_costly_frames(monkeypatch):

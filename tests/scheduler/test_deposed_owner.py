@@ -25,7 +25,7 @@ class HostConnection(RecordingConnection):
         super().__init__()
         self.messages = []
 
-    def send(self, message):
+    def send(self, message, size_bytes=0):
         self.messages.append(message)
         self.silent_ticks = 0
 

@@ -23,6 +23,8 @@ class Peer:
         if isinstance(message, Announcement):
             self.map_versions.append(message.map_version)
 
+    send_urgent = send
+
     def close(self):
         self.closed_at_tick = self.closed_at_tick or self.silent_ticks
 

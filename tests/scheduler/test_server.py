@@ -57,9 +57,15 @@ class RecordingConnection:
         self.silent_ticks = 0
         self.is_closed_by_peer = False
 
-    def send(self, message):
+    def send(self, message, size_bytes=0):
         if isinstance(message, Reply):
             self.error_codes[message.request_id] = getattr(message, "code", None)
+
+    def send_urgent(self, message):
+        self.send(message)
+
+    def has_backlog(self):
+        return False
 
     def flush(self):
         pass

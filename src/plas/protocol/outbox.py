@@ -31,6 +31,8 @@ class Outbox:
         self._bulk_messages: deque[_SizedMessage] = deque()
         """Those that have reached the head of `messages`."""
         self._stated_bytes = 0
+        self.bulk_bytes = 0
+        """A part of `estimate_bytes`."""
         self._bulk_lead_bytes = 0
         """The ordinary messages can take this much before the next bulk message."""
 
@@ -42,6 +44,7 @@ class Outbox:
 
     def add_sized_message(self, message: Any, size_bytes: int, is_bulk: bool) -> None:
         self._stated_bytes += size_bytes
+        self.bulk_bytes += size_bytes * is_bulk
         self.messages.append(_SizedMessage(message, size_bytes, is_bulk))
 
     def take_frame(self) -> bytes:
@@ -52,6 +55,7 @@ class Outbox:
         if not parts:
             bulk = self._bulk_messages.popleft()
             self._stated_bytes -= bulk.size_bytes
+            self.bulk_bytes -= bulk.size_bytes
             parts, self._bulk_lead_bytes = [_encode(bulk.message)], bulk.size_bytes
         size_bytes = 5 + sum(map(len, parts))
         return b"".join([size_bytes.to_bytes(4), _ARRAY32, len(parts).to_bytes(4), *parts])

@@ -156,12 +156,11 @@ class Connection(asyncio.Protocol):
         self._schedule_flush()
 
     def send_urgent(self, message: Any) -> None:
-        """Queue a small `message`, which passes the others if the connection `has_backlog`."""
-        if self._outbox.urgent_messages or self.has_backlog():
-            self._outbox.urgent_messages.append(message)
-            self._schedule_flush()
-        else:
-            self.send(message)
+        """Queue a small `message`, which passes the ordinary ones that cannot be written now."""
+        if not self._is_write_paused:
+            self.flush()
+        self._outbox.urgent_messages.append(message)
+        self._schedule_flush()
 
     def send_now(self, messages: list[Any]) -> None:
         self._outbox.messages += messages
@@ -190,11 +189,12 @@ class Connection(asyncio.Protocol):
                 self.on_progress()
                 break
 
-    def count_backlog_bytes(self) -> int:
+    def count_backlog_bytes(self, includes_bulk: bool = True) -> int:
         """Return the approximate size of the output that the kernel has not accepted."""
         if self._transport.is_closing():
             return 0
-        return self._outbox.estimate_bytes() + self._transport.get_write_buffer_size()
+        size_bytes = self._outbox.estimate_bytes() + self._transport.get_write_buffer_size()
+        return size_bytes if includes_bulk else size_bytes - self._outbox.bulk_bytes
 
     def has_backlog(self) -> bool:
         """Return whether a new message would wait for the peer, or for a later iteration."""

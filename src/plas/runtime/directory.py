@@ -173,13 +173,14 @@ class Directory:
         for connection in filter(None, self._connections.values()):
             if not connection.silent_ticks:
                 connection.silent_ticks = 1
-                connection.send(self._build_ping(connection))
+                connection.send_urgent(self._build_ping(connection))
 
     def set_host_summary(self, summary: HostSummary) -> None:
         """Send `summary` to every scheduler, now and with each later ping."""
         self._host_summary = summary
         for connection in filter(None, self._connections.values()):
-            connection.send_now([self._build_ping(connection)])
+            connection.send_urgent(self._build_ping(connection))
+            connection.flush()
 
     async def run(self) -> None:
         """Run until cancelled. Raises `ConfigError` if the first scheduler rejects this node."""
@@ -250,7 +251,7 @@ class Directory:
                     else:  # A retransmitted request could follow its own resend.
                         connection.reset()
                 elif is_due or connection.silent_ticks:
-                    connection.send(self._build_ping(connection))
+                    connection.send_urgent(self._build_ping(connection))
                     connection.silent_ticks += tick_count
 
     def _list_addresses(self) -> set[str]:
@@ -267,7 +268,7 @@ class Directory:
                 address, self._credentials, FromScheduler, self._receive, self._forget_connection
             )
             self._has_connected = True
-            connection.send(self._build_ping(connection))
+            connection.send_urgent(self._build_ping(connection))
             if self.role == "engine_host":
                 await self._hold_watch(address, connection)
             await asyncio.wait([connection.closed])
@@ -314,7 +315,7 @@ class Directory:
         """Ask only the first scheduler that has `version`. If it fails, a periodic ping asks."""
         if version > max(self._slot_maps.current.version, self._map_request.version):
             self._map_request.version = version
-            connection.send(self._build_ping(connection))
+            connection.send_urgent(self._build_ping(connection))
 
     def _apply_announcement(self, connection: rpc.Connection, announcement: Announcement) -> None:
         self._clock_offsets_s[connection] = announcement.sent_at - time.monotonic()
@@ -336,7 +337,7 @@ class Directory:
             )
             if epoch > owner.epoch or (is_same and owner.connection is None):
                 if owner.epoch:  # The former owner's position must precede any resent request.
-                    connection.send(self._build_ping(connection))
+                    connection.send_urgent(self._build_ping(connection))
                 owner.connection, owner.epoch = connection, epoch
                 owner.recovery_version = announcement.recovery_version
                 owner.commit_number = announcement.commit_numbers.get(shard, 0)

@@ -283,7 +283,7 @@ class MessageHandler:
         if ping.map_version < self._scheduler.slot_maps.current.version:
             connection.send(self._scheduler.slot_maps.current)
         if ping.role == "remote":
-            connection.send(self._scheduler.build_announcement())
+            connection.send_urgent(self._scheduler.build_announcement())
 
     def _send_stats(self, query: Query, scan: ProgramScan | None) -> None:
         connection, shard, request_id = query.connection, query.shard, query.request.request_id

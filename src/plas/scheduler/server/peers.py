@@ -144,6 +144,9 @@ class Peers:
         is_overdue = connection.silent_ticks * tick_s > MAX_SILENT_PING_INTERVALS * interval_s
         return connection.silent_ticks > MAX_SILENT_TICKS and is_overdue
 
+    def is_congested(self, peer: int) -> bool:
+        return peer in self.connections and self.connections[peer].is_congested()
+
     def send_probes(self) -> list[rpc.Connection]:
         """Send the probes that the shards have requested, and return their connections."""
         connections = []
@@ -170,6 +173,6 @@ class Peers:
             if connection in self._watched_peers or role == "scheduler":
                 continue
             if peer in self.slow_peers:
-                connection.send(replace(announcement, has_slow_link=True))
+                connection.send_urgent(replace(announcement, has_slow_link=True))
             elif includes_remote_peers or role != "remote":
-                connection.send(announcement)
+                connection.send_urgent(announcement)

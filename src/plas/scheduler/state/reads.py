@@ -1,12 +1,12 @@
 """Shares the reads that fit one commit between tenants, and between each tenant's programs."""
 
-from collections import OrderedDict, deque
 from collections.abc import Callable, Sequence
 from functools import partial
 
 import msgspec
 
 from plas.protocol.calls import Error
+from plas.protocol.fair_queue import FairQueue
 from plas.scheduler.state.lost_data import needs_lost_value
 from plas.store.interface import MAX_READ_BYTES, Read, ReadResult
 
@@ -49,19 +49,17 @@ class ReadQueue:
     """
 
     def __init__(self) -> None:
-        self._by_tenant: OrderedDict[str, OrderedDict[str, deque[PendingRead]]] = OrderedDict()
-        self._count = 0
+        self._queue: FairQueue[PendingRead] = FairQueue()
 
     def __len__(self) -> int:
-        return self._count
+        return len(self._queue)
 
     def is_full(self, tenant: str) -> bool:
         """Return whether `tenant` must add no read. A tenant without pending reads always can."""
-        return self._count >= MAX_PENDING_READS and tenant in self._by_tenant
+        return len(self._queue) >= MAX_PENDING_READS and self._queue.has_tenant(tenant)
 
     def add(self, pending: PendingRead) -> None:
-        self._get_program_queue(pending).append(pending)
-        self._count += 1
+        self._queue.add_item(pending.tenant, pending.program_id, pending)
 
     def gather_values(
         self,
@@ -97,27 +95,13 @@ class ReadQueue:
 
     def requeue(self, reads: list[PendingRead]) -> None:
         """Put `reads`, which were taken but not performed, before all other reads."""
-        self._count += len(reads)
         for pending in reversed(reads):
-            self._get_program_queue(pending).appendleft(pending)
-            self._by_tenant.move_to_end(pending.tenant, last=False)
-            self._by_tenant[pending.tenant].move_to_end(pending.program_id, last=False)
+            self._queue.add_first_item(pending.tenant, pending.program_id, pending)
 
     def take(self) -> list[PendingRead]:
         """Remove and return reads until their expected size reaches `MAX_READ_BYTES`."""
         reads, total_bytes = [], 0
-        while self._by_tenant and total_bytes < MAX_READ_BYTES:
-            tenant, by_program = self._by_tenant.popitem(last=False)
-            program_id, queue = by_program.popitem(last=False)
-            reads.append(pending := queue.popleft())
+        while self._queue and total_bytes < MAX_READ_BYTES:
+            reads.append(pending := self._queue.take_item())
             total_bytes += max(pending.expected_bytes, MIN_READ_BYTES)
-            if queue:
-                by_program[program_id] = queue
-            if by_program:
-                self._by_tenant[tenant] = by_program
-        self._count -= len(reads)
         return reads
-
-    def _get_program_queue(self, pending: PendingRead) -> deque[PendingRead]:
-        by_program = self._by_tenant.setdefault(pending.tenant, OrderedDict())
-        return by_program.setdefault(pending.program_id, deque())
