@@ -49,7 +49,7 @@ ALIAS_INTERVAL_S = 20.0
 PATCHES = (
     *SMALL_LOG_PATCHES,
     # Gateways supply most prompts of calls without an ID, and ping as in a fleet of many cells.
-    ("scheduler/state/prompt_cache.py", "_max_bytes = max_bytes", "_max_bytes = 128 << 10"),
+    ("scheduler/server/driver.py", "limits.prompt_cache_bytes // len(self.shards)", "128 << 10"),
     ("runtime/directory.py", "PINGED_CELLS_PER_CHECK = 25", "PINGED_CELLS_PER_CHECK = 1"),
 )
 

@@ -11,7 +11,7 @@ from plas.engine.adapter.attempt import Attempt
 from plas.engine.adapter.enrolment import Enrolment
 from plas.engine.adapter.requests import Request
 from plas.engine.host.group import EngineGroup
-from plas.engine.host.prompt_cache import ENTRY_OVERHEAD_BYTES, PromptCache
+from plas.engine.host.prompt_cache import PromptCache, get_prompt_id
 from plas.protocol.engines import Abort, DropPrompts
 from plas.protocol.frames import CommandFrame
 from plas.protocol.settings import HOST_LEASE_S, Limits
@@ -19,7 +19,7 @@ from tests.engine.server_harness import Harness
 from tests.engine.test_group import build_dispatch
 
 DISPATCH = build_dispatch(0, 7)
-FOLLOW_UP = replace(DISPATCH, attempt_id=8, base_attempt_id=7)
+KEY = get_prompt_id(DISPATCH), False
 
 
 def build_frame(generation, number, *commands):
@@ -43,31 +43,33 @@ def test_prompt_is_dropped_unless_a_deletion_would_reach_the_host(end_retention)
     group.add_engine(Harness().engine, 0.0)
     group.handle_frame(build_frame(1, 0), 0.0)
     group.handle_frame(build_frame(1, 1, DISPATCH), 0.0)
-    cache.add_prompt(DISPATCH, "prompt", 100)
-    assert cache.find_base(FOLLOW_UP) == "prompt"
+    program = cache.get_program(DISPATCH)
+    cache.add_value(program, KEY, "prompt", None, 100)
+    assert cache.get_program(DISPATCH).values == {KEY: "prompt"}
     end_retention(group)
-    cache.add_prompt(DISPATCH, "prompt that arrives late", 100)
-    assert (cache.find_base(FOLLOW_UP), cache.cached_bytes) == (None, 0)
+    for late_program in (program, cache.get_program(DISPATCH)):
+        cache.add_value(late_program, KEY, "prompt that arrives late", None, 100)
+    assert (program.values, cache.get_program(DISPATCH).values, cache.cached_bytes) == ({}, {}, 0)
 
 
 @pytest.mark.parametrize("fields", [{"tenant": "other"}, {"program_id": "other"}])
 def test_prompt_is_the_base_only_of_its_own_program(fields):
     cache = PromptCache(1 << 20)
     cache.open_program("shard", DISPATCH)
-    cache.add_prompt(DISPATCH, "prompt", 100)
-    cache.open_program("shard", other := replace(FOLLOW_UP, **fields))
-    assert cache.find_base(other) is None
+    cache.add_value(cache.get_program(DISPATCH), KEY, "prompt", None, 100)
+    cache.open_program("shard", other := replace(DISPATCH, **fields))
+    assert not cache.get_program(other).values
 
 
 def test_least_recently_used_program_is_evicted():
-    cache = PromptCache(2 * (2 * ENTRY_OVERHEAD_BYTES + 10_000))
-    dispatches = [replace(DISPATCH, program_id=name, base_attempt_id=7) for name in "abc"]
+    cache = PromptCache(20_000)
+    dispatches = [replace(DISPATCH, program_id=name) for name in "abc"]
     for dispatch in dispatches:
         cache.open_program("shard", dispatch)
-        cache.add_prompt(dispatch, dispatch.program_id, 10_000)
+        cache.add_value(cache.get_program(dispatch), KEY, dispatch.program_id, None, 10_000)
         cache.mark_used(dispatches[0])
-        assert cache.cached_bytes <= cache.max_bytes
-    assert list(map(cache.find_base, dispatches)) == ["a", None, "c"]
+        assert cache.cached_bytes <= 20_000
+    assert [cache.get_program(item).values.get(KEY) for item in dispatches] == ["a", None, "c"]
 
 
 def test_aborted_request_is_freed_without_a_collection(list_uncollected):

@@ -20,6 +20,7 @@ from plas.protocol.calls import PromptPart
 from plas.protocol.engines import EngineSpec, Finished
 from plas.protocol.sampling import Sampling
 from plas.runtime.config import ClusterConfig
+from plas.runtime.work_budget import WorkBudget
 from tests.engine.server_harness import CONTEXT_TOKENS, build_dispatch
 from tests.fault_simulation.fleet.event_loop import Process, Simulation
 
@@ -53,7 +54,8 @@ class VirtualServer(Simulation):
         self.decoding_indexes = set()
         """The `responses` that stream a token every `TICK_S`. Add them before their dispatch."""
         self.left_at = None
-        self.prompts = PromptCache(0)
+        self.prompts, self.prompt_locks = PromptCache(0), {}
+        self.prompt_budget = WorkBudget(1 << 30)
         self.clock = SimpleNamespace(get_time=lambda: self.now, time_scale=1.0)
         self.has_other_engines = lambda _engine: has_other_engines
         self._process = Process(self, "host").start(self._serve())

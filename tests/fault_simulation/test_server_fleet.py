@@ -2,8 +2,8 @@
 
 import pytest
 
-from plas.engine.adapter.conversation import AssembledPrompt
-from plas.engine.adapter.enrolment import Enrolment
+from plas.engine.adapter.prompt_loader import PromptLoader
+from plas.protocol.calls import Prompt
 from tests.fault_simulation.fleet.servers import ServerFleetScenario
 from tests.fault_simulation.fleet.shared_store import SharedStoreScenario
 
@@ -23,13 +23,13 @@ def test_promises_hold_with_a_shared_store_three_models_and_borrowed_engines():
 
 def omit_the_history(monkeypatch):
     """A repeated attempt keeps its base: without new parts, the server would just answer 400."""
-    receive_parts = Enrolment._receive_parts
+    receive_page = PromptLoader._receive_last_page
 
-    async def receive_only_new_parts(enrolment, dispatch):
-        base, parts = await receive_parts(enrolment, dispatch)
-        return AssembledPrompt(base.is_vllm) if parts else base, parts
+    async def receive_only_new_parts(loader):
+        page = await receive_page(loader)
+        return Prompt(0, page.parts) if page.parts else page
 
-    monkeypatch.setattr(Enrolment, "_receive_parts", receive_only_new_parts)
+    monkeypatch.setattr(PromptLoader, "_receive_last_page", receive_only_new_parts)
 
 
 def test_server_simulation_catches_a_partial_prompt(monkeypatch):

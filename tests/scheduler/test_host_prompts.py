@@ -1,18 +1,31 @@
 """A host gets only the parts of a prompt that it lacks, and keeps no text of a removed program."""
 
+import asyncio
 import json
 import random
+from functools import partial
+from unittest.mock import Mock
+from weakref import WeakValueDictionary
 
 import msgspec
 import pytest
 
+from plas.engine.adapter.conversation import build_conversation
+from plas.engine.adapter.prompt_loader import PromptLoader
 from plas.engine.host.prompt_cache import PromptCache
 from plas.protocol import calls
 from plas.protocol.calls import PromptPart
 from plas.protocol.engines import Dispatch, DropPrompts
+from plas.runtime.work_budget import WorkBudget
 from plas.scheduler.core.submission import RequestError
+from plas.scheduler.state import history, prompt_read
+from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.prompt_read import MAX_PAGE_PARTS
 from tests.scheduler.shard_harness import build_finished
 from tests.scheduler.test_volatile_prompts import WAIT, list_contents, supply_prompt
+
+CHAIN_LENGTH = 300
+FAN_OUT = 16
 
 
 @pytest.fixture
@@ -20,36 +33,122 @@ def harness(build_harness):
     return build_harness(spec_fields={"is_server": True}, idle_timeout_s=30)
 
 
-def list_texts(parts):
-    return [
-        text
-        for part in parts
-        for text in json.loads(part.content) + ([part.output.text] if part.output else [])
-    ]
+class PromptHost:
+    """The real cache and loader of a host, whose requests go to the shard of a harness."""
+
+    def __init__(self, harness, max_bytes=1 << 30):
+        self.harness, self.prompts = harness, PromptCache(max_bytes)
+        self.prompt_locks, self.prompt_budget = WeakValueDictionary(), WorkBudget(1 << 20)
+        self.pages, self.supply_prompt = [], None
+
+    async def fetch_prompt(self, dispatch, request):
+        await asyncio.sleep(0)
+        self.harness.program_id = dispatch.program_id
+        replies = self.harness.send(calls.GetPrompt, *msgspec.structs.astuple(request)[4:])
+        if not replies:
+            self.supply_prompt()
+        self.pages.append(replies[0].parts)
+        return replies[0]
+
+    def load_prompts(self, dispatches):
+        async def load_all():
+            loaders = [PromptLoader(self, dispatch, False) for dispatch in dispatches]
+            return await asyncio.gather(*(loader.load_prompt() for loader in loaders))
+
+        for dispatch in dispatches:
+            self.prompts.open_program(self, dispatch)
+            if dispatch.prompt_parts:
+                self.pages.append(decode_parts(dispatch))
+        return asyncio.run(load_all())
 
 
-def receive_prompt(harness, cache, dispatch, replies, expected_texts):
-    """Act as the host, and as the gateway if the shard asks it."""
-    cache.open_program(cache, dispatch)
-    texts = cache.find_base(dispatch) if dispatch.base_attempt_id else []
-    if texts is not None and dispatch.prompt_parts:
-        parts = msgspec.msgpack.decode(dispatch.prompt_parts, type=list[PromptPart])
-    else:
-        texts, prompts = [], harness.send(calls.GetPrompt, dispatch.call_id)
-        if not prompts:
-            supply_prompt(harness, replies, json.dumps(expected_texts).encode())
-        parts = prompts[0].parts
-    texts = texts + list_texts(parts)
-    cache.add_prompt(dispatch, texts, 0)
-    return texts
+def decode_parts(dispatch):
+    return msgspec.msgpack.decode(dispatch.prompt_parts, type=list[PromptPart])
+
+
+def encode_texts(*texts):
+    return json.dumps([{"role": "user", "content": text} for text in texts]).encode()
+
+
+def list_texts(prompt):
+    messages = json.loads(b"[%b]" % b",".join(build_conversation(prompt, b"").messages))
+    return [message["content"] for message in messages]
+
+
+def complete_chain(harness, call_count):
+    """Return the texts of the last call's prompt and output."""
+    for index in range(call_count):
+        parent = f"c{index - 1}" if index else None
+        harness.submit(f"c{index}", 1, parent=parent, content=encode_texts(f"c{index}"))
+        harness.complete_all(text=f"out {index}")
+    return [text for index in range(call_count) for text in (f"c{index}", f"out {index}")]
+
+
+def start_fan_out(harness, parent):
+    for index in range(FAN_OUT):
+        harness.submit(f"f{index}", parent=parent, content=encode_texts(f"f{index}"))
+
+
+@pytest.mark.parametrize("cause", ["redispatch", "handover", "eviction", "full commit"])
+def test_prefix_of_a_fan_out_is_sent_and_held_once(harness, monkeypatch, cause):
+    host, texts = PromptHost(harness), complete_chain(harness, CHAIN_LENGTH)
+    if cause == "full commit":
+        monkeypatch.setattr(CommitQueue, "reserve_attachment", lambda *_: False)
+    if cause in ("handover", "full commit"):
+        harness.restart()
+    start_fan_out(harness, f"c{CHAIN_LENGTH - 1}")
+    if cause == "redispatch":
+        harness.host.take_commands(Dispatch)
+        harness.restart()
+    dispatches = harness.host.take_commands(Dispatch)
+    prompts = host.load_prompts(dispatches)
+    assert list(map(list_texts, prompts)) == [[*texts, item.call_id] for item in dispatches]
+    assert len(prompts) == FAN_OUT and max(map(len, host.pages)) <= MAX_PAGE_PARTS
+    assert sum(map(len, host.pages)) <= CHAIN_LENGTH + FAN_OUT + 1
+    items = {id(item) for prompt in prompts for item in prompt.shared_messages}
+    assert len(items) == len(texts) + FAN_OUT
+
+
+def test_redispatch_of_fan_outs_decodes_each_chain_once(harness, monkeypatch):
+    for harness.program_id in "ab":
+        complete_chain(harness, CHAIN_LENGTH)
+    for index in range(FAN_OUT):
+        for harness.program_id in "ab":
+            harness.submit(f"f{index}", parent=f"c{CHAIN_LENGTH - 2}")
+    harness.host.take_commands(Dispatch)
+    decode_summary = Mock(wraps=history.decode_summary)
+    for module in (history, prompt_read):
+        monkeypatch.setattr(module, "decode_summary", decode_summary)
+    harness.restart()
+    assert len(harness.host.take_commands(Dispatch)) == 2 * FAN_OUT
+    assert decode_summary.call_count <= 2 * 2 * (CHAIN_LENGTH + FAN_OUT)
+
+
+def test_page_of_large_parts_ends_at_its_size_limit(harness, monkeypatch):
+    monkeypatch.setattr(prompt_read, "MAX_PAGE_TEXT_BYTES", 1)
+    host, texts = PromptHost(harness), complete_chain(harness, 3)
+    harness.restart()
+    harness.submit("f", parent="c2", content=encode_texts("f"))
+    [prompt] = host.load_prompts(harness.host.take_commands(Dispatch))
+    assert (list_texts(prompt), list(map(len, host.pages))) == ([*texts, "f"], [1] * 4)
+
+
+def test_miss_of_a_host_needs_no_commit_if_the_shard_has_the_text(harness):
+    harness.submit("c0", is_volatile=True)
+    batches = harness.record_batches()
+    [reply] = harness.send(calls.GetPrompt, "c0", "", "c0")
+    assert (reply.parts, batches) == ([PromptPart(b"c0", None, 1)], [])
 
 
 @pytest.mark.parametrize("seed", range(30))
-def test_each_attempt_gets_its_whole_prompt_under_moves_and_evictions(harness, seed):
+def test_each_attempt_gets_its_whole_prompt_under_moves_and_evictions(harness, monkeypatch, seed):
     rng = random.Random(seed)
+    monkeypatch.setattr(prompt_read, "MAX_PAGE_TEXT_BYTES", rng.choice([1, 8000, 1 << 20]))
     harness.shard.prompt_cache.set_limit(rng.choice([0, 2000, 1 << 20]))
     harness.add_host(is_server=True)
-    caches = {host: PromptCache(rng.choice([1, 8000, 1 << 20])) for host in harness.hosts.values()}
+    sizes = [1, 8000, 1 << 20]
+    loaders = {host: PromptHost(harness, rng.choice(sizes)) for host in harness.hosts.values()}
+    caches = {host: loader.prompts for host, loader in loaders.items()}
     prompts = {"volatile": {}, "durable": {}}
     for index in range(30):
         harness.program_id, call_id = rng.choice(list(prompts)), f"c{index}"
@@ -62,14 +161,19 @@ def test_each_attempt_gets_its_whole_prompt_under_moves_and_evictions(harness, s
             else:
                 texts, fields["parent"] = [*known_prompts[base_id], f"out {base_id}"], base_id
         known_prompts[call_id] = texts = [*texts, call_id]
-        content = json.dumps([call_id]).encode()
+        content = encode_texts(call_id)
         replies = harness.submit(call_id, content=content, is_volatile=is_volatile, **fields)
         for outcome in ["lost"] * (rng.random() < 0.3) + ["completed"]:
             [(host, dispatch)] = [(h, d) for h in caches for d in h.take_commands(Dispatch)]
-            assert receive_prompt(harness, caches[host], dispatch, replies, texts) == texts
+            if seed % 3 == 0 and rng.random() < 0.3:  # As from a shard of release 0.5.0.
+                dispatch.call_index, dispatch.base_id = 0, 0
+                dispatch.base_attempt_id = abs(dispatch.base_attempt_id)
+            loader = loaders[host]
+            loader.supply_prompt = partial(supply_prompt, harness, replies, encode_texts(*texts))
+            assert list_texts(*loader.load_prompts([dispatch])) == texts
             host.report(build_finished(dispatch, outcome, text=f"out {call_id}"))
         if rng.random() < 0.1:
-            caches[host].discard_owner(caches[host])
+            caches[host].discard_owner(loaders[host])
             host.attach()
     for harness.program_id in prompts:
         harness.send(calls.DeleteProgram)

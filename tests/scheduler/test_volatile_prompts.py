@@ -77,7 +77,7 @@ def test_waiting_gateway_supplies_the_prompt_after_a_takeover(harness, joins_fir
     prompts = harness.send(calls.GetPrompt, "c0")
     assert not prompts
     supply_prompt(harness, replies := replies or join_call())
-    assert prompts[0].parts == [PromptPart(b"whole", None)]
+    assert prompts[0].parts == [PromptPart(b"whole", None, 1)]
     assert not harness.host.complete_next().prompt_parts
     assert (replies[-1].call.call_id, replies[-1].call.status) == ("c0", "completed")
     harness.host.attach()
@@ -116,7 +116,7 @@ def test_call_survives_a_long_absence_of_its_gateway(harness, is_retry):
     replies = submit(harness, "retry" if is_retry else "c0", retry_key=b"c0", is_retry=is_retry)
     supply_prompt(harness, replies)
     harness.advance(5, harness.host)
-    assert harness.send(calls.GetPrompt, "c0")[0].parts == [PromptPart(b"whole", None)]
+    assert harness.send(calls.GetPrompt, "c0")[0].parts == [PromptPart(b"whole", None, 1)]
     harness.host.complete_next()
     assert (replies[-1].call.call_id, replies[-1].call.status) == ("c0", "completed")
 
@@ -131,7 +131,7 @@ def test_stall_of_the_store_does_not_count_against_the_supplier(harness):
         harness.advance(2 * SUPPLY_TIMEOUT_S, harness.host)
     harness.advance(SUPPLY_TIMEOUT_S - 1, harness.host)
     supply_prompt(harness, replies)
-    assert prompts[0].parts == [PromptPart(b"whole", None)]
+    assert prompts[0].parts == [PromptPart(b"whole", None, 1)]
 
 
 def test_timeout_of_an_abandoned_call_counts_from_its_abandonment(harness):
@@ -158,7 +158,7 @@ def test_cache_is_bounded_and_an_evicted_prompt_is_supplied(harness, cache_bytes
     assert type(replies[-1]) is calls.PromptNeeded  # It does not wait for the host's request.
     prompts = harness.send(calls.GetPrompt, "c2")
     supply_prompt(harness, replies)
-    assert prompts[0].parts == [PromptPart(b"whole", None)]
+    assert prompts[0].parts == [PromptPart(b"whole", None, 3)]
 
 
 def test_prompt_that_does_not_fit_the_commit_is_read_from_the_cache(harness, monkeypatch):

@@ -213,7 +213,7 @@ async def _run_host(
         services.append(lambda: serve_readiness(arguments.readiness_listen, is_ready))
 
     def apply_config(reloaded: ClusterConfig, _is_requested: bool) -> None:
-        host.prompts.max_bytes = reloaded.limits.prompt_cache_bytes
+        host.prompts.set_limit(reloaded.limits.prompt_cache_bytes)
         for handle_config in config_handlers:
             handle_config(reloaded)
 

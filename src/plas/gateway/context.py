@@ -52,6 +52,8 @@ class Gateway:
         self.tls_context: ssl.SSLContext | None = None
         self.monitors: list[Callable[[], Coroutine[Any, Any, None]]] = []
         """Loops that poll the shards, which the gateway's process runs while it serves."""
+        self.next_upload_times: dict[str, float] = {}
+        """By tenant, when its next large body or copy can start. A missing tenant's can at once."""
         self.first_canonical_call_at: float | None = None
         """The monotonic time of its first call without an ID that had a former root."""
         self.owners.on_slot_map_change = self._apply_slot_map

@@ -37,8 +37,6 @@ class DenseBodyError(HttpError):
 class LargeBodyPacer:
     def __init__(self, gateway: Gateway) -> None:
         self._gateway = gateway
-        self._next_start_at: dict[str, float] = {}
-        """By tenant. A missing tenant can start at once."""
 
     def dispatch(
         self,
@@ -61,7 +59,7 @@ class LargeBodyPacer:
         cost_bytes = max(len(exchange.body), BYTES_PER_VALUE * value_count)
         if cost_bytes <= MAX_UNPACED_BYTES:
             return handler(exchange)
-        delay_s = self._reserve_time(exchange, cost_bytes, MAX_DELAY_S)
+        delay_s = _reserve_time(self._gateway, exchange, cost_bytes, MAX_DELAY_S)
         return self._call_later(delay_s, handler, exchange)
 
     def admit_without_delay(self, exchange: Exchange) -> None:
@@ -70,21 +68,7 @@ class LargeBodyPacer:
         A delay would let a native call's dependents overtake it.
         """
         if (value_count := _count_values(self._gateway, exchange.body)) > MAX_UNPACED_VALUE_COUNT:
-            self._reserve_time(exchange, BYTES_PER_VALUE * value_count, 0.0)
-
-    def _reserve_time(self, exchange: Exchange, cost_bytes: int, max_delay_s: float) -> float:
-        """Return the delay after which the tenant's rate allows `cost_bytes`."""
-        tenant, now = self._gateway.authenticator.get_tenant(exchange), time.monotonic()
-        self._next_start_at = {key: at for key, at in self._next_start_at.items() if at > now}
-        delay_s = self._next_start_at.get(tenant, now) - now
-        if delay_s > max_delay_s:
-            message = (
-                f"the tenant's bodies above {MAX_UNPACED_BYTES} bytes or {MAX_UNPACED_VALUE_COUNT} "
-                f"values exceed {TENANT_BYTES_PER_S} bytes per second"
-            )
-            raise DenseBodyError(503, "too_many_uploads", message, delay_s - max_delay_s)
-        self._next_start_at[tenant] = now + delay_s + cost_bytes / TENANT_BYTES_PER_S
-        return delay_s
+            _reserve_time(self._gateway, exchange, BYTES_PER_VALUE * value_count, 0.0)
 
     async def _call_later(self, delay_s: float, handler: Handler, exchange: Exchange) -> None:
         server, body_bytes = self._gateway.server, len(exchange.body)
@@ -95,6 +79,31 @@ class LargeBodyPacer:
             server.add_buffered_bytes(exchange.uploader, -body_bytes)
         if coroutine := handler(exchange):
             await coroutine
+
+
+def reserve_copy(gateway: Gateway, exchange: Exchange, text_bytes: int) -> float:
+    """Return the delay before the copy of a stored conversation, which costs as much as a body."""
+    if text_bytes <= MAX_UNPACED_BYTES:
+        return 0.0
+    return _reserve_time(gateway, exchange, text_bytes, MAX_DELAY_S)
+
+
+def _reserve_time(
+    gateway: Gateway, exchange: Exchange, cost_bytes: int, max_delay_s: float
+) -> float:
+    """Return the delay after which the tenant's rate allows `cost_bytes`."""
+    tenant, now = gateway.authenticator.get_tenant(exchange), time.monotonic()
+    start_times = {key: at for key, at in gateway.next_upload_times.items() if at > now}
+    gateway.next_upload_times = start_times
+    delay_s = start_times.get(tenant, now) - now
+    if delay_s > max_delay_s:
+        message = (
+            f"the tenant's bodies and copied conversations above {MAX_UNPACED_BYTES} bytes or "
+            f"{MAX_UNPACED_VALUE_COUNT} values exceed {TENANT_BYTES_PER_S} bytes per second"
+        )
+        raise DenseBodyError(503, "too_many_uploads", message, delay_s - max_delay_s)
+    start_times[tenant] = now + delay_s + cost_bytes / TENANT_BYTES_PER_S
+    return delay_s
 
 
 def check_body_size(gateway: Gateway, body: bytes) -> None:

@@ -23,10 +23,8 @@ from plas.engine.adapter.client import (
 )
 from plas.engine.adapter.connection import Connection
 from plas.engine.adapter.conversation import (
-    AssembledPrompt,
     InvalidPromptError,
     build_conversation,
-    extend_prompt,
 )
 from plas.engine.adapter.discovery import ProbeRejectedError, probe_cache_salt
 from plas.engine.adapter.engine import ServerEngine
@@ -36,6 +34,7 @@ from plas.engine.adapter.health import CircuitBreaker
 from plas.engine.adapter.kv_events import KvEvent
 from plas.engine.adapter.load_tracker import POLL_INTERVAL_S, LoadTracker
 from plas.engine.adapter.name_resolver import NameResolver
+from plas.engine.adapter.prompt_loader import PromptLoader
 from plas.engine.adapter.requests import Request, encode_request_pieces, find_repeated_prefill
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.server_load import ServerLoad
@@ -45,7 +44,6 @@ from plas.engine.adapter.stream_poller import StreamPoller
 from plas.engine.adapter.subscriber import receive_kv_events
 from plas.engine.adapter.token_count import TokenCounter, describe_output_overflow
 from plas.engine.host.server import EngineHost
-from plas.protocol.calls import PromptPart
 from plas.protocol.engines import (
     CONTEXT_OVERFLOW_PREFIX,
     OVERLOAD_STATUSES,
@@ -78,7 +76,6 @@ TOKEN_DATA_OVERFLOW_CAUSE = (
 )
 
 logger = logging.getLogger(__name__)
-_decode_prompt_parts = msgspec.msgpack.Decoder(list[PromptPart]).decode
 
 
 def _log_tier_change(spec: EngineSpec, previous: TierEstimate) -> None:
@@ -182,7 +179,8 @@ class Enrolment:
         self._is_stopped.set()
 
     def load_conversation(self, dispatch: Dispatch) -> None:
-        self._start_operation(dispatch, self._load_conversation(dispatch))
+        loader = PromptLoader(self._host, dispatch, self._info.kind == "vllm")
+        self._start_operation(dispatch, self._load_conversation(dispatch, loader))
 
     def send_request(self, dispatch: Dispatch, request: Request) -> None:
         self._has_new_request.set()
@@ -263,16 +261,6 @@ class Enrolment:
                 if self._info.needs_tenant_marker:
                     logger.warning("%s %s", self.engine.spec.name, self._info.warnings[-1])
 
-    async def _receive_parts(self, dispatch: Dispatch) -> tuple[AssembledPrompt, list[PromptPart]]:
-        """Return a prompt that the host has, and the parts that the call adds to it."""
-        # The host keeps the dispatch until it is acknowledged.
-        encoded_parts, dispatch.prompt_parts = dispatch.prompt_parts, b""
-        empty_prompt = AssembledPrompt(self._info.kind == "vllm")
-        base = self._host.prompts.find_base(dispatch) if dispatch.base_attempt_id else empty_prompt
-        if encoded_parts and base is not None and base.is_vllm == empty_prompt.is_vllm:
-            return base, _decode_prompt_parts(encoded_parts)
-        return empty_prompt, (await self._host.fetch_prompt(dispatch)).parts
-
     async def _resolve_variant(self, dispatch: Dispatch) -> None:
         """Set `dispatch.variant` if the shard has not known it. Raises `ServerError`."""
         if dispatch.variant or (name := dispatch.model_name) in ("", self._info.model):
@@ -281,13 +269,16 @@ class Enrolment:
         if is_known or await self._names.is_adapter(name, dispatch.is_streaming):
             dispatch.variant = name
 
-    async def _load_conversation(self, dispatch: Dispatch) -> None:
+    async def _load_conversation(self, dispatch: Dispatch, loader: PromptLoader) -> None:
         attempt_id = dispatch.attempt_id
         if not dispatch.sampling.shares_cache:
             self._expects_isolation.set()
-        base, parts = await self._receive_parts(dispatch)
         try:
+            prompt = await loader.load_prompt()
             await self._resolve_variant(dispatch)
+        except InvalidPromptError as error:
+            self._end_attempt(attempt_id, "failed", str(error), 400)
+            return
         except ProbeRejectedError as error:
             self._end_attempt(attempt_id, "failed", f"the server rejected the model: {error}", 400)
             return
@@ -297,8 +288,6 @@ class Enrolment:
         if self._reject_unlisted_variant(dispatch):
             return
         try:
-            prompt = extend_prompt(base, parts)
-            self._host.prompts.add_prompt(dispatch, prompt, prompt.new_bytes)
             auth = self._config.auth  # A gateway checks only the messages that are new.
             if auth.api_keys and (
                 cause := find_media_error(prompt.media_sources, auth.allowed_media_hosts)

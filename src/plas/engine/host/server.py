@@ -7,6 +7,9 @@ import secrets
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
+from weakref import WeakValueDictionary
+
+from msgspec.structs import replace
 
 from plas.engine.clock import STREAM_INTERVAL_S, Alarm, ModelClock
 from plas.engine.host.attachments import Attachments
@@ -15,7 +18,7 @@ from plas.engine.host.group import EngineGroup
 from plas.engine.host.guarded_engine import GuardedEngine
 from plas.engine.host.ledger import LEDGER_INTERVAL_S, Ledger
 from plas.engine.host.poll_timer import Poll, PollTimer, select_slice
-from plas.engine.host.prompt_cache import PromptCache
+from plas.engine.host.prompt_cache import ProgramPrompts, PromptCache
 from plas.engine.interface import Engine, ShareableEngine, SuspectableEngine
 from plas.protocol.calls import AnyReply, GetPrompt, Prompt
 from plas.protocol.engines import Dispatch, PromptCounted
@@ -24,11 +27,13 @@ from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import ShardAddress
 from plas.protocol.wire import HostSummary, ServerAssignment, ServerClaim
 from plas.runtime.config import ClusterConfig
+from plas.runtime.work_budget import WorkBudget
 
 FLUSH_INTERVAL_S = 0.002
 """Wall seconds between frames to a shard. A frame costs both ends more than its reports do."""
 DRAIN_POLL_INTERVAL_S = 0.05
 PROMPT_RETRY_INTERVAL_S = 0.25
+MAX_PROMPT_BYTES_PER_ITERATION = 2 << 20
 ASSIGNER_CELL_COUNT = 3
 """Discovered servers are assigned by the first of this many cells whose shard 0 has an owner."""
 
@@ -61,6 +66,8 @@ class EngineHost:
         self._initial_shard_count = config.get_shard_count(cell) or 1
         self.is_draining = False
         self.prompts = PromptCache(config.limits.prompt_cache_bytes)
+        self.prompt_locks = WeakValueDictionary[ProgramPrompts, asyncio.Lock]()
+        self.prompt_budget = WorkBudget(MAX_PROMPT_BYTES_PER_ITERATION)
         self.clock = ModelClock(config.time_scale)
         self._alarm = Alarm(self.clock, self._advance_groups, FLUSH_INTERVAL_S)
         self._polls = PollTimer(self._send_reports)
@@ -218,24 +225,22 @@ class EngineHost:
                 group.add_report(report)
         self._schedule_flush()
 
-    async def fetch_prompt(self, dispatch: Dispatch) -> Prompt:
+    async def fetch_prompt(self, dispatch: Dispatch, request: GetPrompt) -> Prompt:
         """Ask until an owner answers. An owner that does not know the attempt aborts it."""
         while True:
             for shard, group in self._groups.items():
                 if group.dispatches.get(dispatch.attempt_id) is dispatch:
-                    if isinstance(reply := await self._request_prompt(shard, dispatch), Prompt):
+                    if isinstance(reply := await self._request_prompt(shard, request), Prompt):
                         return reply
                     break
             await asyncio.sleep(PROMPT_RETRY_INTERVAL_S)
 
-    async def _request_prompt(self, shard: ShardAddress, dispatch: Dispatch) -> AnyReply | None:
+    async def _request_prompt(self, shard: ShardAddress, request: GetPrompt) -> AnyReply | None:
         if (connection := self._links.get_connection(shard)) is None:
             return None
         request_id, future = next(self._request_ids), asyncio.Future[AnyReply | None]()
         self._pending_replies[request_id] = shard, future
-        connection.send(
-            GetPrompt(request_id, shard[1], dispatch.tenant, dispatch.program_id, dispatch.call_id)
-        )
+        connection.send(replace(request, request_id=request_id, shard=shard[1]))
         try:
             return await future
         finally:

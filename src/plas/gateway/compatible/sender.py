@@ -1,5 +1,6 @@
 """Identifies the call of a request of a compatible API, and starts the operations for it."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from functools import partial
 from math import inf
@@ -11,6 +12,7 @@ from plas.gateway.call_sender import CallSender
 from plas.gateway.compatible.delivery import Completion, ParentRead, StreamedCompletion
 from plas.gateway.compatible.models import DEFAULT_MODEL
 from plas.gateway.compatible.programs import find_session, find_session_hash
+from plas.gateway.compatible.prompt_pages import PromptPages
 from plas.gateway.compatible.requests import (
     Api,
     CompletionRequest,
@@ -29,7 +31,7 @@ from plas.gateway.identifiers import (
     find_header_id,
     generate_call_id,
 )
-from plas.gateway.large_bodies import is_too_dense
+from plas.gateway.large_bodies import is_too_dense, reserve_copy
 from plas.gateway.pending import Resubmitter
 from plas.gateway.prompts import PromptEncoder, encode_whole_prompt
 from plas.gateway.steps import Resume, Steps
@@ -171,9 +173,21 @@ class CompletionSender(CallSender):
         )
         if isinstance(state, calls.Error):
             return state
-        read = calls.GetPrompt(0, 0, *ids, name)
-        prompt: calls.Prompt | calls.Error = yield partial(start_read, read)
-        return prompt
+        pages = PromptPages(*ids, name)
+        while pages.next_request is not None:
+            page: calls.Prompt | calls.Error = yield partial(start_read, pages.next_request)
+            if isinstance(page, calls.Error):
+                return page
+            pages.add_page(page)
+            delay_s = reserve_copy(self.gateway, self.exchange, page.text_bytes)
+            if delay_s:
+                yield partial(self._start_delay, delay_s)
+        return pages.join_pages()
+
+    def _start_delay(self, delay_s: float, resume: Resume) -> None:
+        self.start_task(partial(asyncio.sleep, delay_s), resume)
+        if not self.has_generated_id:  # The call outlives its client.
+            self.exchange.on_disconnect = None
 
     def start_task(self, wait: Callable[[], Awaitable[None]], resume: Resume) -> None:
         """The outcome of this step is the `HttpError` that `wait` raises, or None."""

@@ -1,10 +1,12 @@
 """The routes of the Responses API that run no call. See journal/stored-responses.md."""
 
+import asyncio
 from typing import Literal, TypeVar
 
 import msgspec
 
 from plas.gateway.compatible.models import DEFAULT_MODEL
+from plas.gateway.compatible.prompt_pages import PromptPages
 from plas.gateway.compatible.requests import MissingInputError, ParentCall
 from plas.gateway.compatible.responses import API
 from plas.gateway.compatible.responses_chain import (
@@ -17,6 +19,7 @@ from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import RESPONSES_PATH
+from plas.gateway.large_bodies import reserve_copy
 from plas.protocol import calls
 from plas.protocol.base import Reply
 
@@ -78,7 +81,7 @@ async def count_input_tokens(gateway: Gateway, exchange: Exchange) -> None:
     call, model = request.call, request.identity.model
     if (parent := request.parent) is not None:
         try:
-            prompt = await _send_request(gateway, tenant, parent, calls.GetPrompt, calls.Prompt)
+            prompt = await _read_prompt(gateway, exchange, tenant, parent)
         except HttpError as error:
             if error.status == 404:
                 raise build_previous_response_error(error.message) from None
@@ -105,15 +108,32 @@ async def _send_request(
     gateway: Gateway,
     tenant: str,
     call: ParentCall,
-    request_type: type[calls.GetCall | calls.GetPrompt | calls.DeleteCall],
+    request_type: type[calls.GetCall | calls.DeleteCall],
     reply_type: type[ReplyT],
     sent_at: float | None = None,
 ) -> ReplyT:
-    owners = gateway.owners
-    name = owners.slot_map.model_table.get_model_name(call.model_index)
+    name = gateway.owners.slot_map.model_table.get_model_name(call.model_index)
     request = request_type(0, 0, tenant, call.program_id, call.call_id, model_name=name)
     if isinstance(request, calls.DeleteCall):
         request.arrived_at = sent_at
+    return await _fetch_reply(gateway, request, reply_type)
+
+
+async def _read_prompt(
+    gateway: Gateway, exchange: Exchange, tenant: str, call: ParentCall
+) -> calls.Prompt:
+    name = gateway.owners.slot_map.model_table.get_model_name(call.model_index)
+    pages = PromptPages(tenant, call.program_id, call.call_id, name)
+    while pages.next_request is not None:
+        pages.add_page(page := await _fetch_reply(gateway, pages.next_request, calls.Prompt))
+        await asyncio.sleep(reserve_copy(gateway, exchange, page.text_bytes))
+    return pages.join_pages()
+
+
+async def _fetch_reply(
+    gateway: Gateway, request: calls.Request, reply_type: type[ReplyT]
+) -> ReplyT:
+    owners = gateway.owners
     try:
         cell = owners.locate(request)
         reply = await owners.fetch(cell, request, owners.settings.outcome_timeout_s)

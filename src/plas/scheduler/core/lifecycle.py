@@ -56,6 +56,9 @@ from plas.scheduler.state.trace_records import build_call_trace
 MAX_AVOIDED_ENGINES = 4
 """A call with more errors avoids one engine for each, because failing servers look idle."""
 
+MAX_COPIED_TEXT_BYTES = 8 << 20
+"""A larger stored conversation keeps its program, because each further one would need a copy."""
+
 
 class Lifecycle:
     def __init__(
@@ -273,8 +276,10 @@ class Lifecycle:
         if program.record.is_inferred:
             if record.ends_program:
                 call.member.awaits_tool_results = bool(report.tool_calls)
+                text_bytes = program.last_completed.text_bytes
+                is_large = record.retains_prompt and text_bytes > MAX_COPIED_TEXT_BYTES
                 program.record.has_ended |= not (
-                    report.tool_calls or _continues_in_other_model(call)
+                    report.tool_calls or _continues_in_other_model(call) or is_large
                 )
             self._aliases.register_reply(program, record.segments or call.prompt, output_segment)
         elif SESSION_SEPARATOR in program.program_id:

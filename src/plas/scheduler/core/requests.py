@@ -27,9 +27,14 @@ from plas.scheduler.state.abandoned import AbandonedCalls
 from plas.scheduler.state.commits import CommitQueue
 from plas.scheduler.state.entities import OpenCall, Program, Waiter
 from plas.scheduler.state.history import decode_call, select_page
-from plas.scheduler.state.prompt_read import plan_prompt_reads
+from plas.scheduler.state.prompt_read import (
+    PagePlan,
+    plan_page,
+    plan_page_reads,
+    send_cached_prompt,
+)
 from plas.scheduler.state.reads import PendingRead, build_loss_error
-from plas.scheduler.state.records import CallSummary
+from plas.scheduler.state.records import CallSummary, get_client_id
 from plas.scheduler.state.volatile_prompts import VolatilePrompts
 from plas.store.interface import TOMBSTONE_STATUSES, ReadProgram, ReadResult, ReadResults
 
@@ -382,21 +387,30 @@ class RequestHandler:
         if call.attempt is None if isinstance(call, OpenCall) else call.status != "completed":
             message = f"call {request.call_id!r} is neither running nor completed"
             raise RequestError("call_not_found", message)
+        text_bytes = 0
         if isinstance(call, CallSummary):
             submission.require_prompt_text(program, call)
-            submission.reserve_scan(self._commits, program, len(program.history))
-        elif call.record.is_volatile:
+            if request.page_call_id in ("", call.call_id, get_client_id(call)):
+                text_bytes = submission.measure_conversation(self._commits, program, call)
+        page = self._plan_prompt_page(request, program, call)
+        if isinstance(call, OpenCall) and page.is_cached():
+            prompt = page.build_prompt(request.request_id)
+            send_cached_prompt(self._commits, peer, prompt, page.size_bytes)
+            return
+        if isinstance(call, OpenCall) and call.record.is_volatile:
             self._volatile_prompts.read_prompt(call, Waiter(peer, request.request_id))
             return
 
-        def build_reply(parts: list[calls.PromptPart] | None) -> calls.AnyReply:
-            if parts is None:
+        def build_reply(prompt: calls.Prompt | None) -> calls.AnyReply:
+            if prompt is None:
                 error = submission.build_dropped_prompt_error(request.call_id)
                 return error.build_reply(request.request_id)
-            if isinstance(call, OpenCall):
-                return calls.Prompt(request.request_id, parts)
-            model_name = model_selection.select_follow_up_name(self._pools, program, call)
-            return calls.Prompt(request.request_id, parts, model_name)
+            if isinstance(call, CallSummary):
+                prompt.text_bytes = text_bytes
+                prompt.model_name = model_selection.select_follow_up_name(
+                    self._pools, program, call
+                )
+            return prompt
 
         def report_loss(now: float) -> None:
             error = build_loss_error(request.request_id)
@@ -404,11 +418,26 @@ class RequestHandler:
             if isinstance(call, OpenCall) and call.attempt is not None:
                 self._lifecycle.cancel_call(call, error.message, now)
 
-        record = call.record if isinstance(call, OpenCall) else call
-        reads, on_values = plan_prompt_reads(program, record, build_reply)
+        reads, on_values = plan_page_reads(program, page, request.request_id, build_reply)
         self._commits.add_stored_reply(
             peer, (program.tenant, program.program_id), reads, on_values, report_loss
         )
+
+    def _plan_prompt_page(
+        self, request: calls.GetPrompt, program: Program, call: OpenCall | CallSummary
+    ) -> PagePlan:
+        is_final = isinstance(call, CallSummary)
+        record = call.record if isinstance(call, OpenCall) else call
+        entries = {} if is_final else self._volatile_prompts.cache.get_entries(program)
+        if not request.page_call_id:
+            if not is_final:
+                submission.reserve_scan(self._commits, program, len(program.history))
+            return plan_page(program, record, is_final, (), entries, max_part_count=None)
+        if request.page_call_id not in (record.call_id, get_client_id(record)):
+            ancestor = _require_call(program, request.page_call_id)
+            record = ancestor.record if isinstance(ancestor, OpenCall) else ancestor
+        known_ids = frozenset(request.known_ids)
+        return plan_page(program, record, request.page_has_output, known_ids, entries)
 
 
 def _check_claimant(program: Program, call_id: str, claimant: str) -> None:

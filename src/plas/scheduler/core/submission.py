@@ -11,7 +11,12 @@ from plas.protocol.segments import SEGMENT_BYTES, find_context_overflow
 from plas.protocol.settings import Limits
 from plas.scheduler.state.commits import CommitQueue
 from plas.scheduler.state.entities import OpenCall, Program
-from plas.scheduler.state.history import decode_summary, iterate_newest_first
+from plas.scheduler.state.history import (
+    build_parent_context,
+    decode_summary,
+    get_text_bytes,
+    iterate_newest_first,
+)
 from plas.scheduler.state.records import DUPLICATE_SEPARATOR, CallRecord, CallSummary, get_client_id
 
 # How many recent calls a full prompt can extend. A miss costs only a resend of the whole prompt.
@@ -22,7 +27,7 @@ MAX_PENDING_BYTES = 4 << 20
 MAX_HISTORY_BYTES = 8 << 20
 # An empty message has no tokens, so the context limit alone does not bound the size of a prompt.
 MAX_PROMPT_MESSAGES = 1 << 16
-# Nor does it bound the bytes of images, and a whole prompt is one read and one message.
+# Nor does it bound the bytes of images, and a copy of a conversation is one message.
 MAX_CONVERSATION_BYTES = 128 << 20
 
 _hash_name = lru_cache(maxsize=256)(hash_id)
@@ -142,12 +147,25 @@ def find_prompt_overflow(call: OpenCall, limits: Limits) -> str | None:
         return f"the prompt has {message_count} messages, and the limit is {MAX_PROMPT_MESSAGES}"
     # A call with a `base_key` had its whole prompt in one body, which has its own limit.
     if call.record.includes_parent_output and call.parent_text_bytes > MAX_CONVERSATION_BYTES:
-        return (
-            f"the conversation that the call continues has {call.parent_text_bytes} bytes, "
-            f"and the limit is {MAX_CONVERSATION_BYTES}"
-        )
+        return _describe_long_conversation(call.parent_text_bytes)
     limit_tokens = call.record.sampling.get_context_limit(limits.context_tokens)
     return find_context_overflow(call.prompt_tokens, limit_tokens)
+
+
+def measure_conversation(commits: CommitQueue, program: Program, call: CallSummary) -> int:
+    """Return the size of the input that a copy of `call` has. Raises `RequestError`."""
+    reserve_scan(commits, program, len(program.history))
+    text_bytes = build_parent_context(program, call)[2] + get_text_bytes(call)
+    if text_bytes > MAX_CONVERSATION_BYTES:
+        raise RequestError("context_limit_exceeded", _describe_long_conversation(text_bytes))
+    return text_bytes
+
+
+def _describe_long_conversation(text_bytes: int) -> str:
+    return (
+        f"the conversation that the call continues has {text_bytes} bytes, "
+        f"and the limit is {MAX_CONVERSATION_BYTES}"
+    )
 
 
 def find_program_error(program: Program, request: Submit, limits: Limits) -> RequestError | None:

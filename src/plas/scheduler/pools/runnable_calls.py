@@ -17,9 +17,7 @@ from plas.scheduler.state.entities import (
     PoolMember,
     Program,
 )
-from plas.scheduler.state.history import (
-    ParentContexts,
-)
+from plas.scheduler.state.history import build_parent_context
 from plas.scheduler.state.retries import (
     ISOLATION_LOSS_COUNT,
     needs_isolation,
@@ -49,7 +47,6 @@ class RunnableCalls:
         """The remaining ticks of each program that queues only overdue calls before its export."""
         self._isolation_ended_at = -math.inf
         """When a call with `ISOLATION_LOSS_COUNT` losses was last queued without isolation."""
-        self._parent_contexts = ParentContexts()
         self._limits = limits
         self._policy = policy
         self._attempts = attempts
@@ -58,7 +55,7 @@ class RunnableCalls:
 
     def resolve_prompt(self, call: OpenCall) -> str | None:
         """Set the call's prompt. Return an error message if it is far too long for every server."""
-        parent_context = self._parent_contexts.build_context(call.program, call.record)
+        parent_context = build_parent_context(call.program, call.record)
         context, call.parent_tokens, call.parent_text_bytes = parent_context
         call.prompt = context + call.record.segments
         call.prompt_tokens = call.parent_tokens + count_tokens(call.record.segments)

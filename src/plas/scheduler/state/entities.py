@@ -83,6 +83,15 @@ class CompletedCall(msgspec.Struct, gc=False):
     """The size of the stored input of the call and its ancestors."""
 
 
+class DecodedChain(msgspec.Struct, gc=False):
+    """The chain of final calls that a program has decoded last, which a fan-out shares."""
+
+    prompt: bytearray = bytearray()
+    """The prompt of its last call."""
+    sizes: dict[str, tuple[int, int]] = {}
+    """Per call, oldest first: the bytes of its whole prompt's segments and of its text."""
+
+
 class PoolMember(msgspec.Struct, gc=False, eq=False):
     """A program's state in one model. A reference to the program would form a cycle."""
 
@@ -143,6 +152,7 @@ class Program(msgspec.Struct, gc=False, eq=False):
     """If `is_deleted`, the status and the state of its row."""
     erased_call_count: int | None = None
     """An erasure follows the calls up to this index. None if the last one can precede its load."""
+    decoded_chain: DecodedChain | None = None
 
     def get_member(self, model: str = "") -> PoolMember:
         """Return the member for a record's `model`. If that is empty, return the first one."""

@@ -7,7 +7,7 @@ import msgspec
 
 from plas.protocol.calls import Call
 from plas.protocol.segments import count_tokens
-from plas.scheduler.state.entities import Program
+from plas.scheduler.state.entities import DecodedChain, Program
 from plas.scheduler.state.records import CallRecord, CallSummary
 
 MAX_PAGE_BYTES = 1 << 20
@@ -58,54 +58,47 @@ def iterate_ancestors(
         child = parent
 
 
-class ParentContexts:
-    """Caches the last chain of calls that it has read, which the calls of a fan-out share."""
+def build_parent_context(
+    program: Program, record: CallRecord | CallSummary
+) -> tuple[bytes, int, int]:
+    """Return the segments before `record.segments`, their tokens, and their input's bytes.
 
-    def __init__(self) -> None:
-        self._program: Program | None = None
-        self._prompt = bytearray()
-        """The prompt of the chain's last call."""
-        self._sizes: dict[str, tuple[int, int]] = {}
-        """Per call, oldest first: the bytes of its whole prompt's segments and of its text."""
+    The parent must have completed.
+    """
+    if record.parent is None:
+        return b"", 0, 0
+    last = program.last_completed
+    if last is not None and last.call_id == record.parent:
+        if not program.open_calls:
+            program.decoded_chain = None
+        output = last.output_segment if record.includes_parent_output else b""
+        return last.prompt + output, last.prompt_tokens + count_tokens(output), last.text_bytes
+    chain = program.decoded_chain = program.decoded_chain or DecodedChain()
+    if record.parent not in chain.sizes:
+        _decode_chain(program, record, chain)
+    length, text_bytes = chain.sizes[record.parent]
+    context = bytes(chain.prompt[:length])
+    if record.includes_parent_output:
+        context += decode_summary(program.history[record.parent]).output_segment
+    return context, count_tokens(context), text_bytes
 
-    def build_context(self, program: Program, record: CallRecord) -> tuple[bytes, int, int]:
-        """Return the segments before `record.segments`, their tokens, and their input's bytes.
 
-        The parent must have completed.
-        """
-        if record.parent is None:
-            return b"", 0, 0
-        last = program.last_completed
-        if last is not None and last.call_id == record.parent:
-            output = last.output_segment if record.includes_parent_output else b""
-            return last.prompt + output, last.prompt_tokens + count_tokens(output), last.text_bytes
-        self._read_chain(program, record)
-        length, text_bytes = self._sizes[record.parent]
-        context = bytes(self._prompt[:length])
-        if record.includes_parent_output:
-            context += decode_summary(program.history[record.parent]).output_segment
-        return context, count_tokens(context), text_bytes
-
-    def _read_chain(self, program: Program, record: CallRecord) -> None:
-        """Make the parent of `record` a call of the cached chain."""
-        if program is not self._program:
-            self._program, self._sizes = program, {}
-        if record.parent in self._sizes:
-            return
-        new_calls, base = [], None
-        for ancestor, _ in iterate_ancestors(program, record):
-            if ancestor.call_id in self._sizes:
-                base = ancestor
-                break
-            new_calls.append(ancestor)
-        while self._sizes and (base is None or next(reversed(self._sizes)) != base.call_id):
-            self._sizes.popitem()
-        length, text_bytes = self._sizes[base.call_id] if base else (0, 0)
-        del self._prompt[length:]
-        for call in reversed(new_calls):
-            if base is not None and call.includes_parent_output:
-                self._prompt += base.output_segment
-            self._prompt += call.segments
-            text_bytes += get_text_bytes(call)
-            self._sizes[call.call_id] = (len(self._prompt), text_bytes)
-            base = call
+def _decode_chain(program: Program, record: CallRecord | CallSummary, chain: DecodedChain) -> None:
+    """Make the parent of `record` the last call of `chain`."""
+    new_calls, base, sizes = [], None, chain.sizes
+    for ancestor, _ in iterate_ancestors(program, record):
+        if ancestor.call_id in sizes:
+            base = ancestor
+            break
+        new_calls.append(ancestor)
+    while sizes and (base is None or next(reversed(sizes)) != base.call_id):
+        sizes.popitem()
+    length, text_bytes = sizes[base.call_id] if base else (0, 0)
+    del chain.prompt[length:]
+    for call in reversed(new_calls):
+        if base is not None and call.includes_parent_output:
+            chain.prompt += base.output_segment
+        chain.prompt += call.segments
+        text_bytes += get_text_bytes(call)
+        sizes[call.call_id] = (len(chain.prompt), text_bytes)
+        base = call

@@ -11,7 +11,8 @@ from plas.protocol.calls import Error, Prompt, PromptNeeded, PromptPart
 from plas.scheduler.state.abandoned import AbandonedCalls, Abandonment
 from plas.scheduler.state.commits import CommitQueue
 from plas.scheduler.state.entities import Attempt, OpenCall, Waiter
-from plas.scheduler.state.prompt_cache import PromptCache, measure_parts
+from plas.scheduler.state.prompt_cache import PromptCache
+from plas.scheduler.state.prompt_read import send_cached_prompt
 
 SUPPLY_TIMEOUT_S = 10.0
 """Wall seconds for which an attempt can occupy its engine without a prompt. They count from the
@@ -33,15 +34,16 @@ class VolatilePrompts:
     """Times are those of `AbandonedCalls.clock_s`, which omits outages."""
 
     def __init__(self, commits: CommitQueue, cache: PromptCache, abandoned: AbandonedCalls) -> None:
-        self._cache = cache
+        self.cache = cache
         self._commits = commits
         self._abandoned = abandoned
         self._misses: dict[OpenCall, _Miss] = {}
 
     def read_prompt(self, call: OpenCall, reader: Waiter) -> None:
-        """Answer a `GetPrompt` now, or once a gateway has supplied the text."""
-        if (cached := self._cache.find_parts(call)) is not None:
-            self._send_prompt(reader, cached[1])
+        """Answer a `GetPrompt` with the whole prompt, once a gateway has supplied it."""
+        entry = self.cache.get_entries(call.program).get(call.record.call_id)
+        if entry is not None and entry.is_whole:
+            self._send_prompt(call, reader, entry.content)
         else:
             self.request_prompt(call)
             self._misses[call].readers.append(reader)
@@ -59,10 +61,10 @@ class VolatilePrompts:
     def supply_prompt(self, call: OpenCall, content: bytes) -> None:
         """`content` is the whole prompt. The readers get it even if it does not fit the cache."""
         if (miss := self._misses.pop(call, None)) is not None:
-            self._cache.add_whole_prompt(call, content)
+            self.cache.add_whole_prompt(call, content)
             call.awaits_prompt = False
             for reader in miss.readers:
-                self._send_prompt(reader, [PromptPart(content, None)])
+                self._send_prompt(call, reader, content)
 
     def take_expired(self) -> list[OpenCall]:
         """End the misses of closed calls, and return the calls whose text has not come in time."""
@@ -88,6 +90,6 @@ class VolatilePrompts:
         """Return the attempts that `take_expired` has found past `SUPPLY_TIMEOUT_S`."""
         return [call.attempt for call in self._misses if call.awaits_prompt and call.attempt]
 
-    def _send_prompt(self, reader: Waiter, parts: list[PromptPart]) -> None:
-        reply = Prompt(reader.request_id, parts)
-        self._commits.defer_reply(reader.peer, reply, measure_parts(parts))
+    def _send_prompt(self, call: OpenCall, reader: Waiter, content: bytes) -> None:
+        reply = Prompt(reader.request_id, [PromptPart(content, None, call.record.index)])
+        send_cached_prompt(self._commits, reader.peer, reply, len(content))
