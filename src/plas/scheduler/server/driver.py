@@ -24,6 +24,8 @@ from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.server.balancing import BalancingDriver
 from plas.scheduler.server.cell_monitor import CellMonitor
 from plas.scheduler.server.clock import WallClock
+from plas.scheduler.server.commit_timer import CommitTimer
+from plas.scheduler.server.first_calls import FirstCalls
 from plas.scheduler.server.inbox import MAX_REQUESTS_PER_COMMIT, Inbox
 from plas.scheduler.server.leases import LEASE_S
 from plas.scheduler.server.messages import MIN_PREVIEWS_PER_GATEWAY, MessageHandler
@@ -98,6 +100,8 @@ class SchedulerServer:
         self.slot_maps = StoredSlotMap(store, cell, config, self._apply_slot_map)
         self._model_publisher = ModelPublisher(cell, config, allows_model_rollback)
         self._pipeline = CommitPipeline(store, self._apply_outcomes)
+        self._commit_timer = CommitTimer()
+        self._first_calls = FirstCalls(self.shards, self._pipeline, self._commit_timer)
         self._inbox = Inbox()
         self._messages = MessageHandler(
             name, cell, self, store, self._peers, self._pipeline, self._inbox
@@ -239,7 +243,12 @@ class SchedulerServer:
         """Queue `messages` until the next commit, because a large batch keeps CPU caches warm."""
         self._message_count += len(messages)
         self._has_events.set()
-        if self._messages.queue_messages(connection, messages):
+        is_early = self._messages.queue_messages(connection, messages)
+        if self._first_calls.inspect_messages(messages):
+            self._messages.handle_inbox(MAX_REQUESTS_PER_COMMIT)
+            self.update_shards(self._first_calls.continue_admission)
+            self._send_early_output()
+        elif is_early:
             self._messages.handle_early_messages(connection)
             self._send_early_output()
 
@@ -277,6 +286,8 @@ class SchedulerServer:
                 self.config.time_scale if has_servers else None,
                 utilization,
             )
+            has_long_interval = has_servers and self._commit_interval_s > 0
+            self._first_calls.is_enabled = has_long_interval and utilization <= BUSY_UTILIZATION
             self._announce(includes_remote_peers=False)
             self._has_events.set()
 
@@ -322,7 +333,7 @@ class SchedulerServer:
                 await asyncio.sleep(0)
                 await asyncio.sleep(0)
                 self._has_events.clear()
-                deadline = time.monotonic() + self._commit_interval_s / self._cycles_per_commit
+                started_at = time.monotonic()
                 has_backlog = self._handle_inbox(MAX_REQUESTS_PER_COMMIT // self._cycles_per_commit)
                 if self._store_error is not None:
                     raise self._store_error
@@ -338,7 +349,8 @@ class SchedulerServer:
                 if has_backlog:
                     self._has_events.set()
                 elif is_busy:
-                    await asyncio.sleep(deadline - time.monotonic())
+                    interval_s = self._commit_interval_s / self._cycles_per_commit
+                    await self._commit_timer.wait_for_interval(started_at, interval_s)
         finally:
             self._pipeline.cancel_tasks()
 
@@ -359,6 +371,8 @@ class SchedulerServer:
                 self.update_shard(shard, self._apply_outcome, commit, position, now)
         for shard, pending, lookup in self._pipeline.take_lookup_results():
             self.update_shard(shard, _complete_lookup, pending, lookup, now)
+            self.update_shard(shard, self._first_calls.continue_admission)
+            self.update_shard(shard, self._send_output)  # `base_unknown` needs no commit.
         # The next batch can take milliseconds to build, in which the event loop would send nothing.
         while self._unflushed_connections:
             self._unflushed_connections.pop().flush()

@@ -4,7 +4,7 @@ from collections.abc import Container, Mapping
 
 import msgspec
 
-from plas.protocol.engines import Dispatch, HostCommand
+from plas.protocol.engines import Dispatch, Finished, HostCommand
 from plas.protocol.frames import CommandFrame, Hello, PoolClaim, ReportFrame
 from plas.protocol.settings import (
     DISCONNECTED_HOST_TIMEOUT_S,
@@ -109,6 +109,12 @@ class HostLinks:
         link.received_count += 1
         link.last_sent_at = frame.sent_at
         return link
+
+    def is_first_call(self, frame: ReportFrame, report: Finished) -> bool:
+        """Return whether `report`, which is in `frame`, concerns the first call of a program."""
+        link = self._by_generation.get(frame.generation)
+        attempt = link.attempts.get(report.attempt_id) if link else None
+        return attempt is not None and attempt.call is not None and attempt.call.record.index == 1
 
     def handle_disconnect(self, peer: int) -> None:
         for link in self.by_incarnation.values():

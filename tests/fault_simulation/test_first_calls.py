@@ -1,0 +1,44 @@
+"""Behind a proxy, no timer of a scheduler or a host delays the first call of a turn."""
+
+import asyncio
+from unittest.mock import Mock
+
+from plas.bench.standalone import server
+from plas.engine.adapter import enrolment
+from plas.scheduler.server import driver
+from tests.fault_simulation.fleet.servers import ServerDeployment
+from tests.fault_simulation.test_resize_sessions import Session
+from tests.fault_simulation.test_stale_stores import Fleet, start_fleet
+
+__all__ = ["start_fleet"]
+
+INTERVAL_S = 0.5
+"""In virtual time, and far above a call's duration."""
+
+
+class ServerFleet(ServerDeployment, Fleet):
+    pass
+
+
+def run_turn(session, messages):
+    """Return the virtual duration of a turn of one call, which starts in a commit interval."""
+    simulation, request = session.fleet.simulation, session.build_request()
+    messages += request.body["messages"]
+    request.body |= {"messages": list(messages), "max_tokens": 2, "tool_choice": "none"}
+    request.headers["x-plas-request-id"] = str(len(messages))
+    del request.body["simulation"]
+    simulation.run_for(10)
+    session.fleet.start_requests("GET", "", ["unknown"])
+    simulation.run_for(INTERVAL_S / 5)
+    reply = session.send(request)
+    messages.append(reply.body["choices"][0]["message"])
+    return reply.received_at - reply.sent_at
+
+
+def test_first_call_waits_for_no_commit_interval(start_fleet, monkeypatch):
+    monkeypatch.setattr(driver, "choose_commit_interval_s", lambda *_: INTERVAL_S)
+    monkeypatch.setattr(server, "KvEventPublisher", lambda: Mock(endpoint="tcp://x:1"))
+    monkeypatch.setattr(enrolment, "receive_kv_events", lambda *_: asyncio.sleep(0))
+    session, messages = Session(start_fleet(fleet_type=ServerFleet), "s", has_call_ids=False), []
+    durations_s = [run_turn(session, messages) for _ in range(4)]
+    assert max(durations_s) < INTERVAL_S / 4
