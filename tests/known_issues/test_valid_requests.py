@@ -10,9 +10,9 @@ from tests.engine.helpers import TIMEOUT_S
 from tests.engine.server_fleet import Fleet
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.test_cell_outage import send_request
+from tests.fault_simulation.test_copied_conversations import TOOLS as RESPONSES_TOOLS
 from tests.known_issues.helpers import fetch_response
 from tests.known_issues.marks import check_promise, mark_open_bug, parametrize_trigger
-from tests.known_issues.test_unbounded_work import RESPONSES_TOOLS
 
 USER = {"role": "user", "content": "a"}
 MESSAGE_ITEM = {"type": "message", "role": "assistant", "content": "So"}
