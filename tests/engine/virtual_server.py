@@ -103,6 +103,9 @@ class VirtualServer(Simulation):
     def apply_suspicion(self, _engine):
         pass
 
+    def flush_first_call(self, _dispatch):
+        pass
+
     def update_engine(self, _engine, update):
         update(self.now)
 

@@ -5,6 +5,7 @@ from unittest.mock import Mock
 
 from plas.bench.standalone import server
 from plas.engine.adapter import enrolment
+from plas.engine.host.poll_timer import PollTimer
 from plas.scheduler.server import driver
 from tests.fault_simulation.fleet.servers import ServerDeployment
 from tests.fault_simulation.test_resize_sessions import Session
@@ -35,8 +36,9 @@ def run_turn(session, messages):
     return reply.received_at - reply.sent_at
 
 
-def test_first_call_waits_for_no_commit_interval(start_fleet, monkeypatch):
+def test_first_call_waits_for_no_commit_interval_and_no_poll(start_fleet, monkeypatch):
     monkeypatch.setattr(driver, "choose_commit_interval_s", lambda *_: INTERVAL_S)
+    monkeypatch.setattr(PollTimer, "is_imminent", lambda _timer: True)
     monkeypatch.setattr(server, "KvEventPublisher", lambda: Mock(endpoint="tcp://x:1"))
     monkeypatch.setattr(enrolment, "receive_kv_events", lambda *_: asyncio.sleep(0))
     session, messages = Session(start_fleet(fleet_type=ServerFleet), "s", has_call_ids=False), []

@@ -366,6 +366,7 @@ class Enrolment:
         else:
             self._busy_counts.pop(attempt_id, None)
             self._end_operation(attempt_id, partial(self.engine.complete_request, attempt_id))
+            self._host.flush_first_call(dispatch)
 
     def _reject_unlisted_variant(self, dispatch: Dispatch) -> bool:
         """Return whether the attempt has ended because the server lacks its variant."""
@@ -401,6 +402,7 @@ class Enrolment:
                     self._host.add_poll(engine, self._read_streams)
             if needs_update:
                 self._host.update_engine(engine, engine.advance)
+                self._host.flush_first_call(dispatch)
 
         salt = self._get_tenant_salt(dispatch)
         headers = {"X-Request-Id": sampling.request_id, "traceparent": sampling.traceparent}

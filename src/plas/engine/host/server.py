@@ -71,6 +71,7 @@ class EngineHost:
         self.clock = ModelClock(config.time_scale)
         self._alarm = Alarm(self.clock, self._advance_groups, FLUSH_INTERVAL_S)
         self._polls = PollTimer(self._send_reports)
+        self._is_flush_pending = False
         self._links = CellLinks(
             config, cell, self._incarnation, self._handle_message, self._handle_owner_change
         )
@@ -209,6 +210,12 @@ class EngineHost:
         self._attachments.engines[engine.spec.engine].apply_update(update, self.clock.get_time())
         self._schedule_flush()
 
+    def flush_first_call(self, dispatch: Dispatch) -> None:
+        """Send the reports without a timer if `dispatch` can be all of a short program."""
+        if not (dispatch.attained_service_us or self._is_flush_pending):
+            self._is_flush_pending = True
+            asyncio.get_running_loop().call_soon(self._send_reports)
+
     def add_poll(self, engine: Engine, poll: Poll) -> None:
         """Call `poll` together with those of the other servers of the same primary shard."""
         index, shard, shard_count = engine.spec.engine, 0, 1
@@ -337,6 +344,7 @@ class EngineHost:
 
     def _send_reports(self) -> None:
         """Write the frames at once, or they would wait for the reads that follow."""
+        self._is_flush_pending = False
         self._advance_groups(self.clock.get_time())
         for connection in filter(None, map(self._links.get_connection, self._groups)):
             connection.flush()
