@@ -313,7 +313,7 @@ class ServerEngine:
     def snapshot_attempts(self, now: float) -> list[Progress]:
         self._status_reporter.forget_reports()
         self._report_status()
-        return [item.build_progress(now, from_start=True) for item in self._attempts.values()]
+        return [item.build_progress(now) for item in self._attempts.values()]
 
     def get_work(self, now: float) -> list[Work]:
         return [attempt.build_work(now) for attempt in self._attempts.values()]

@@ -4,8 +4,12 @@ import heapq
 import math
 from collections.abc import Callable, Iterable
 
+from msgspec.structs import replace
+
 from plas.engine.host.preview_encoder import PreviewEncoder
 from plas.engine.host.prompt_cache import PromptCache
+from plas.engine.host.result_window import ResultWindow
+from plas.engine.host.stream_repeats import StreamRepeats
 from plas.engine.interface import Engine, PromptCounter
 from plas.protocol.engines import (
     Abort,
@@ -38,6 +42,7 @@ PROGRESS_INTERVAL_S = 5.0
 TICKS_PER_S = round(1 / HEARTBEAT_INTERVAL_S)
 MAX_LEASELESS_TICKS = 16
 """Counted in heartbeats, so that a pause of the host does not look like a failure of the shard."""
+MAX_CHECKPOINT_BYTES_PER_FRAME = 1 << 20
 
 
 class EngineGroup:
@@ -81,6 +86,9 @@ class EngineGroup:
         self._send = send
         self._prompts = prompts or PromptCache(0)
         self.results: dict[int, Finished] = {}
+        self.result_window = ResultWindow()
+        """Each of `results` has been offered to it."""
+        self._repeats = StreamRepeats()
         self._streaming_engines: dict[int, int] = {}
         """The engine index of each streaming attempt in `dispatches`, by attempt ID."""
         self._previews = PreviewEncoder()
@@ -223,6 +231,9 @@ class EngineGroup:
                 self.lease_expires_at = expires_at
             if self.is_suspended and now < self.lease_expires_at:
                 self._resume_engines(now)
+        self._repeat_streams(now)
+        if self.result_window.held_bytes:
+            self._reports += self.result_window.take_sendable(not self.is_suspended)
 
     def advance(self, now: float) -> None:
         """Run every engine event that is due, but none after the end of the lease."""
@@ -250,8 +261,10 @@ class EngineGroup:
         if engine.reports:
             for report in engine.reports:
                 if type(report) is Finished:
-                    self.results[report.attempt_id] = report
-                if not isinstance(report, Previews):
+                    self._add_result(report)
+                elif not isinstance(report, Previews):
+                    if type(report) is Progress and report.deltas:
+                        self._repeats.filter_progress(report)
                     self._reports.append(report)
                 elif not self.dispatches.keys().isdisjoint(report.token_counts):
                     self._reports.append(self._previews.encode_previews(index, report))
@@ -263,6 +276,8 @@ class EngineGroup:
 
     def report_streams(self, now: float) -> None:
         """Report the new output of streaming attempts."""
+        self._repeats.start_interval()
+        self._repeat_streams(now)
         if indexes := self.engines.keys() & self._streaming_engines.values():
             self._report_progress(sorted(indexes), now, 0.0, streaming_only=True)
 
@@ -307,6 +322,19 @@ class EngineGroup:
             engine.report_progress(now, min_interval_s, streaming_only)
             self.collect_reports(engine)
 
+    def _repeat_streams(self, now: float) -> None:
+        for command in self._repeats.take_commands():
+            if (engine := self.engines.get(command.engine)) is not None:
+                engine.handle_command(command, now)
+                self.collect_reports(engine)
+
+    def _add_result(self, result: Finished) -> None:
+        if (previous := self.results.get(result.attempt_id)) is not None:
+            self.result_window.remove_result(previous)
+        self.results[result.attempt_id] = result
+        if self.result_window.offer_result(result, not self.is_suspended):
+            self._reports.append(result)
+
     def _send_hello(self) -> None:
         self._send(Hello(self.shard, self._host, self._incarnation, self.generation))
 
@@ -326,21 +354,45 @@ class EngineGroup:
         self._detach()
         self.generation, self.is_attached, self._previews = generation, True, PreviewEncoder()
         self._sent_count, self._received_count, self._last_received_at = 0, 1, now
-        attempts: list[Progress | Finished] = []
-        self._reports = []
+        self._reports, self._repeats = [], StreamRepeats(self._streaming_engines)
+        running: list[Progress] = []
         for engine in self.engines.values():
-            attempts += engine.snapshot_attempts(now)
+            running += engine.snapshot_attempts(now)
             self.collect_reports(engine)
-        attempts += self.results.values()
         # The owner would take the attempts of a failed engine for undelivered, and charge nothing.
-        for attempt_id in sorted(self.dispatches.keys() - {item.attempt_id for item in attempts}):
+        for attempt_id in sorted(self.dispatches.keys() - {item.attempt_id for item in running}):
             result = build_empty_result(
                 self.dispatches[attempt_id], "lost", "the engine has failed"
             )
-            attempts.append(self.results.setdefault(attempt_id, result))
+            self.results.setdefault(attempt_id, result)
+        self._send_snapshot(running, now)
+
+    def _send_snapshot(self, running: list[Progress], now: float) -> None:
+        """List every attempt. The output that does not fit follows in later frames."""
+        later_reports = [report for report in self._reports if type(report) is not Finished]
+        attempts: list[Progress | Finished] = []
+        frames: list[list[HostReport]] = []
+        size_bytes = 0
+        for progress in running:
+            progress.deltas = None
+            if size_bytes >= MAX_CHECKPOINT_BYTES_PER_FRAME:
+                frames.append([])
+                size_bytes = 0
+            size_bytes += len(progress.text)
+            if frames and progress.text:
+                frames[-1].append(progress)
+                progress = replace(progress, text="", needs_grant=False)
+            attempts.append(progress)
+        self.result_window = window = ResultWindow()
+        for result in self.results.values():
+            is_sent = window.offer_result(result, not self.is_suspended)
+            attempts.append(result if is_sent else _describe_held_result(result))
         specs = [engine.spec for engine in self.engines.values()]
-        self._reports[:0] = Snapshot(specs, sorted(self.draining), attempts), *self._shares.values()
-        self._send_reports(now)
+        frames.insert(0, [Snapshot(specs, sorted(self.draining), attempts), *self._shares.values()])
+        frames[-1] += later_reports
+        for reports in frames:
+            self._reports = reports
+            self._send_reports(now)
 
     def _resume_engines(self, now: float) -> None:
         self.is_suspended = False
@@ -350,7 +402,8 @@ class EngineGroup:
 
     def _handle_command(self, command: HostCommand, now: float) -> None:
         if isinstance(command, Acknowledge):
-            if self.results.pop(command.attempt_id, None) is not None:
+            if (result := self.results.pop(command.attempt_id, None)) is not None:
+                self.result_window.remove_result(result)
                 self._prompts.mark_used(self.dispatches.pop(command.attempt_id))
                 self._streaming_engines.pop(command.attempt_id, None)
             return
@@ -377,7 +430,8 @@ class EngineGroup:
         elif isinstance(command, Stream) and command.attempt_id in self.dispatches:
             self._previews.renumber_routes(command)
             self._streaming_engines[command.attempt_id] = command.engine
-        if engine is None:
+            self._repeats.add_command(command, self.dispatches[command.attempt_id])
+        if engine is None or isinstance(command, Stream):
             return
         if isinstance(command, Poll):
             engine.report_progress(now, 0.0, streaming_only=False)
@@ -400,8 +454,15 @@ class EngineGroup:
         self.draining.discard(index)
 
     def _end_without_engine(self, dispatch: Dispatch, outcome: Outcome, reason: str) -> None:
-        result = self.results[dispatch.attempt_id] = build_empty_result(dispatch, outcome, reason)
-        self._reports.append(result)
+        self._add_result(build_empty_result(dispatch, outcome, reason))
+
+
+def _describe_held_result(result: Finished) -> Progress:
+    """For the owner, the attempt runs until its result arrives."""
+    work = result.service_us, result.prefill_tokens, result.decode_tokens
+    return Progress(
+        result.engine, result.attempt_id, *work, 0, "", cached_tokens=result.cached_tokens
+    )
 
 
 def build_empty_result(dispatch: Dispatch, outcome: Outcome, reason: str) -> Finished:
