@@ -8,55 +8,13 @@ from typing import Any
 import msgspec
 
 from plas.deploy.policies import create_policy
-from plas.engine.adapter.chunks import Delta
 from plas.engine.adapter.client import ServerClient
-from plas.engine.adapter.conversation import assemble_conversation
-from plas.engine.host.group import EngineGroup
 from plas.protocol import calls, rpc
-from plas.protocol.engines import Dispatch, Snapshot
-from plas.protocol.frames import CommandFrame
 from plas.protocol.wire import ToScheduler
 from plas.runtime.security import build_credentials
 from plas.scheduler.server.driver import SchedulerServer
-from tests.engine.server_harness import PROMPT_PARTS, Harness, build_dispatch
 from tests.known_issues.marks import check_promise, mark_open_bug
-from tests.scheduler.shard_harness import build_finished
 from tests.scheduler.test_server import InterruptedStore, build_config
-
-
-@mark_open_bug("all results that arrive during an outage enter one commit")
-def test_results_of_a_store_outage_are_committed_within_the_frame_limit(harness, monkeypatch):
-    monkeypatch.setattr(rpc, "MAX_FRAME_BYTES", 1 << 20)
-    for index in range(20):
-        harness.submit(f"c{index}")
-    results = [build_finished(d, text="x" * 100_000) for d in harness.host.take_commands(Dispatch)]
-    assert len(results) == 20
-    batches = harness.record_batches()
-    for result in results:  # No commit can start between these frames.
-        harness.shard.handle_frame(harness.host.build_frame(result), harness.now)
-    harness.commit()
-    with check_promise():
-        assert max(len(msgspec.msgpack.encode(batch)) for batch in batches) <= rpc.MAX_FRAME_BYTES
-
-
-@mark_open_bug("one snapshot repeats the output of all open streams")
-def test_host_attaches_with_frames_within_the_limit(monkeypatch):
-    monkeypatch.setattr(rpc, "MAX_FRAME_BYTES", 1 << 20)
-    harness, frames = Harness(max_num_seqs=None), []
-    group = EngineGroup(0, "host", 1, 1.0, frames.append)
-    group.add_engine(harness.engine, 0.0)
-    dispatches = list(map(build_dispatch, range(4)))
-    for number, commands in enumerate([[], dispatches]):
-        group.handle_frame(CommandFrame(0, 1, 1, number, 0.0, commands), 0.0)
-    for dispatch in dispatches:
-        conversation = assemble_conversation(PROMPT_PARTS, dispatch.sampling.options)
-        harness.engine.accept_conversation(dispatch.attempt_id, conversation, 0.0)
-        harness.send_delta(dispatch.attempt_id, Delta("x" * 400_000))
-    frames.clear()
-    group.handle_frame(CommandFrame(0, 1, 2, 0, 0.0, []), 0.0)
-    assert isinstance(frames[0].reports[0], Snapshot)
-    with check_promise():
-        assert max(len(msgspec.msgpack.encode(frame)) for frame in frames) <= rpc.MAX_FRAME_BYTES
 
 
 @mark_open_bug("a scheduler reads results while their connection is congested")

@@ -1,8 +1,16 @@
 import asyncio
 from unittest.mock import Mock
 
-from plas.scheduler.server.pipeline import CommitPipeline, choose_commit_interval_s
-from plas.store.interface import CommitStatus, Outcome, StoreUnavailableError
+from plas.scheduler.server.pipeline import (
+    MAX_BYTES_IN_FLIGHT,
+    CommitPipeline,
+    choose_commit_interval_s,
+)
+from plas.store.interface import Batch, CommitStatus, Outcome, StoreUnavailableError
+
+
+def build_shard(index, has_queued_batch=False):
+    return Mock(index=index, has_queued_batch=lambda: has_queued_batch)
 
 
 def test_no_commit_starts_while_an_earlier_one_is_repeated():
@@ -18,7 +26,7 @@ def test_no_commit_starts_while_an_earlier_one_is_repeated():
             return [Outcome(CommitStatus.COMMITTED)]
 
         pipeline = CommitPipeline(Mock(commit=commit), has_ended.set)
-        pipeline.start_commit({Mock(): Mock()})
+        pipeline.start_commit([build_shard(0)], lambda shard: Batch(shard.index, 1, 1))
         assert pipeline.has_capacity()
         await is_repeated.wait()
         assert not pipeline.has_capacity()
@@ -31,10 +39,10 @@ def test_no_commit_starts_while_an_earlier_one_is_repeated():
 
 def test_stalled_commit_of_a_lost_shard_does_not_delay_later_outcomes():
     async def run():
-        lost_shard, owned_shard, outcomes = Mock(), Mock(), asyncio.Queue()
+        lost_shard, owned_shard, outcomes = build_shard(0), build_shard(1), asyncio.Queue()
 
         async def commit(batches):
-            if batches == ["stalled"]:
+            if batches[0].shard == lost_shard.index:
                 await asyncio.Event().wait()
             return [Outcome(CommitStatus.COMMITTED)]
 
@@ -42,13 +50,36 @@ def test_stalled_commit_of_a_lost_shard_does_not_delay_later_outcomes():
             outcomes.put_nowait([item for shards, _ in pipeline.take_outcomes() for item in shards])
 
         pipeline = CommitPipeline(Mock(commit=commit), apply_outcomes)
-        for batches in ({lost_shard: "stalled"}, {owned_shard: "small"}):
+        for shard in (lost_shard, owned_shard):
             pipeline.backlog_bytes += 100
-            pipeline.start_commit(batches)
+            pipeline.start_commit([shard], lambda shard: Batch(shard.index, 1, 1))
         assert await outcomes.get() == []
         pipeline.cancel_obsolete_commits([owned_shard])
         assert await outcomes.get() == [owned_shard]
         assert pipeline.backlog_bytes == 0
+
+    asyncio.run(run())
+
+
+def test_shards_take_turns_and_requests_count_until_their_own_commit():
+    async def run():
+        shards, indexes = [build_shard(index, True) for index in range(3)], []
+        has_ended, prompts = asyncio.Event(), bytes(MAX_BYTES_IN_FLIGHT)
+
+        async def commit(batches):
+            indexes.append([batch.shard for batch in batches])
+            return []
+
+        pipeline = CommitPipeline(Mock(commit=commit), has_ended.set)
+        pipeline.backlog_bytes = 10 * len(prompts)
+        for _ in range(4):
+            has_ended.clear()
+            pipeline.start_commit(shards, lambda shard: Batch(shard.index, 1, 1, prompts=prompts))
+            assert not pipeline.has_capacity()
+            await has_ended.wait()
+            assert len(list(pipeline.take_outcomes())) == 1 and pipeline.has_capacity()
+        assert indexes == [[0], [1], [2], [0]]
+        assert pipeline.backlog_bytes == 6 * len(prompts)
 
     asyncio.run(run())
 

@@ -245,7 +245,7 @@ class _ProgressBase(Work):
     prefill_us: int = 0
     """Work that must be granted at once, such as an uncached prefill."""
     deltas: list[OutputDelta] | None = None
-    """Follows `text`, for streaming attempts only. `Stream` and a snapshot repeat it from 0."""
+    """Follows `text`, for streaming attempts only. `Stream` repeats it from 0."""
     output_tokens: int | None = None
     """Tokens of the output so far. None stands for the resumed tokens plus `decode_tokens`."""
     cached_tokens: int = 0
@@ -475,7 +475,10 @@ class Snapshot(Message):
     specs: list[EngineSpec]
     draining: list[int]
     attempts: list[Progress | Finished]
-    """Every attempt that the host has received and the owner has not acknowledged."""
+    """Every attempt that the host has received and the owner has not acknowledged.
+
+    A `Progress` has no deltas. It can lack its text, or stand for a result, which then follows.
+    """
 
 
 EngineCommand = (

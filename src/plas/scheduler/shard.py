@@ -367,6 +367,7 @@ class Shard:
             self._commits.add_hint(peer, hint)
         elif not (resize and resize.stale.live_keys and resize.stale.redirect(peer, request)):
             self._loader.handle_request(peer, request, now)
+            self._queue_batch_if_full(now)
 
     def handle_usage_request(self, peer: int, request: GetUsage, now: float) -> None:
         if isinstance(request, MergeUsage):
@@ -393,6 +394,7 @@ class Shard:
         link = self.hosts.accept_frame(frame)
         if link is not None:
             self._reports.handle_reports(link, frame.reports, now)
+            self._queue_batch_if_full(now)
 
     def release_probed_retries(self, now: float) -> None:
         """The driver calls this after it has recorded the answer to a probe."""
@@ -447,20 +449,34 @@ class Shard:
 
     def complete_lookup(self, pending: PendingLookup, are_absent: bool, now: float) -> None:
         """`are_absent` is false if the store has not answered."""
-        self._lookups.complete_lookup(pending, are_absent, now)
+        for on_absent in self._lookups.complete_lookup(pending, are_absent):
+            on_absent(now)
+            self._queue_batch_if_full(now)
 
     def take_ready(self, now: float, max_in_flight: int = 1) -> Ready:
         """Return the output. With `max_in_flight` commits in flight, it has only messages."""
-        batch = None
+        batch, queued_batches = None, self._commits.queued_batches
         self._lookups.queue_remaining_reads()
-        if len(self._commits.in_flight) < max_in_flight:
+        if len(self._commits.in_flight) - len(queued_batches) < max_in_flight:
             self.pools.schedule(now)
             self.admission_queue.poll(now)
-            if self._log is not None:
+            if queued_batches:
+                batch = queued_batches.popleft()
+            elif self._log is not None:
                 batch = self._start_commit(self._log, now)
             elif self._commits.needs_commit():
                 self._release_messages(self._commits.take_transaction())
         return Ready(batch, self._abandoned.select_messages(self._commits.take_messages(), now))
+
+    def has_queued_batch(self) -> bool:
+        return bool(self._commits.queued_batches)
+
+    def _queue_batch_if_full(self, now: float) -> None:
+        """Call this between two events, where the driver could have started a commit too."""
+        if self._commits.transaction.is_full() and self._log is not None:
+            batch = self._start_commit(self._log, now)
+            assert batch is not None
+            self._commits.queued_batches.append(batch)
 
     def _start_commit(self, log: LogWriter, now: float) -> Batch | None:
         wall_time = now / self._time_scale
@@ -500,6 +516,7 @@ class Shard:
         self._commits.reads.requeue(transaction.reads[len(results) :])
         for pending, result in zip(transaction.reads, results, strict=False):
             pending.on_result(result, now)
+            self._queue_batch_if_full(now)
         self.call_index.discard_stored_entries(transaction.call_keys)
         self._release_messages(transaction)
 

@@ -178,6 +178,13 @@ class Batch(Row):
     dropped_call_keys: list[tuple[str, bytes]] = []
     """Like `call_keys`. An entry is deleted only if it belongs to that program."""
 
+    def measure_bytes(self) -> int:
+        """Return the size of the values that the batch writes or copies."""
+        size_bytes = len(self.record) + len(self.prompts)
+        size_bytes += sum([len(body) for _, body in self.results])
+        size_bytes += sum([len(state) for _, _, state in self.programs])
+        return size_bytes + sum([reference[-1] for reference in self.archived_prompts])
+
 
 class CommitStatus(IntEnum):
     COMMITTED = 0

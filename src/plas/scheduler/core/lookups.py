@@ -63,15 +63,17 @@ class Lookups:
         for pending in self.in_flight:
             pending.is_stale = pending.is_stale or _writes_any_key(transaction, pending.lookup)
 
-    def complete_lookup(self, pending: PendingLookup, are_absent: bool, now: float) -> None:
+    def complete_lookup(
+        self, pending: PendingLookup, are_absent: bool
+    ) -> list[Callable[[float], None]]:
+        """Return the `on_absent` functions that the caller must run now."""
         self.in_flight.remove(pending)
         uncommitted = (*self._commits.in_flight, self._commits.transaction)
         is_stale = pending.is_stale or any(_writes_any_key(t, pending.lookup) for t in uncommitted)
         if is_stale or not are_absent:
             self._queue_reads(pending)
-            return
-        for _, on_absent in pending.reads:
-            on_absent(now)
+            return []
+        return [on_absent for _, on_absent in pending.reads]
 
     def _take_next(self) -> PendingLookup:
         pending, self._next = self._next, PendingLookup(Lookup(self._shard, 0), [])

@@ -356,13 +356,10 @@ class SchedulerServer:
 
     def _start_commit(self) -> bool:
         """Return whether any shard has needed one."""
-        batches = {
-            shard: batch
-            for shard in list(self.shards.values())
-            if (batch := self.update_shard(shard, self._send_output, MAX_COMMITS_IN_FLIGHT))
-        }
-        self._pipeline.start_commit(batches)
-        return bool(batches)
+        return self._pipeline.start_commit(
+            list(self.shards.values()),
+            lambda shard: self.update_shard(shard, self._send_output, MAX_COMMITS_IN_FLIGHT),
+        )
 
     def _apply_outcomes(self) -> None:
         now = self.read_clock()

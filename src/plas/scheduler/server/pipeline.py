@@ -14,6 +14,8 @@ from plas.store.interface import Batch, Lookup, Outcome, Store, StoreUnavailable
 # A commit spends most of its time waiting for the network, the disk and the standbys, in which the
 # store can already execute the next ones.
 MAX_COMMITS_IN_FLIGHT = 6
+MAX_BYTES_IN_FLIGHT = 16 << 20
+"""A heartbeat can wait for this much data at the store's disk, or at its link to the standbys."""
 # Each commit has a fixed cost in CPU and disk flushes, so a busy scheduler spaces its commits.
 # journal/commit-interval.md has the measurements.
 MIN_COMMIT_INTERVAL_S = 0.002
@@ -62,7 +64,11 @@ class CommitPipeline:
         self.commit_duration_s = 0.0
         """A moving average."""
         self._in_flight_bytes = 0
+        self._batch_bytes: dict[asyncio.Task[list[Outcome]], int] = {}
+        """The size of each commit that the store has not answered."""
         self._repeated_count = 0
+        self._first_shard_index = 0
+        """The shards take turns while their batches exceed one commit."""
         self._store = store
         self._on_task_end = on_task_end
         self._commits: deque[tuple[list[Shard], asyncio.Task[list[Outcome]], int]] = deque()
@@ -71,16 +77,40 @@ class CommitPipeline:
 
     def has_capacity(self) -> bool:
         """A new commit would overtake a repeated one and be repeated too, so none starts."""
-        return len(self._commits) < MAX_COMMITS_IN_FLIGHT and not self._repeated_count
+        return (
+            len(self._commits) < MAX_COMMITS_IN_FLIGHT
+            and sum(self._batch_bytes.values()) < MAX_BYTES_IN_FLIGHT
+            and not self._repeated_count
+        )
 
-    def start_commit(self, batches: dict[Shard, Batch]) -> None:
-        if batches:
-            task = asyncio.create_task(self._commit_until_known(list(batches.values())))
-            task.add_done_callback(self._handle_task_end)
-            self._commits.append((list(batches), task, self.backlog_bytes - self._in_flight_bytes))
-            self._in_flight_bytes = self.backlog_bytes
-        elif not self._lookups:
-            self.backlog_bytes = self._in_flight_bytes
+    def start_commit(
+        self, shards: list[Shard], take_batch: Callable[[Shard], Batch | None]
+    ) -> bool:
+        """Commit a batch of each shard that has one and fits. Return whether any has had one."""
+        batches: dict[Shard, Batch] = {}
+        batch_bytes, has_remainder = 0, False
+        for shard in sorted(shards, key=lambda shard: shard.index < self._first_shard_index):
+            if batch_bytes >= MAX_BYTES_IN_FLIGHT:
+                self._first_shard_index, has_remainder = shard.index, True
+                break
+            if (batch := take_batch(shard)) is not None:
+                batches[shard] = batch
+                batch_bytes += batch.measure_bytes()
+                has_remainder |= shard.has_queued_batch()
+        if not batches:
+            if not self._lookups:
+                self.backlog_bytes = self._in_flight_bytes
+            return False
+        request_bytes = self.backlog_bytes - self._in_flight_bytes
+        if has_remainder:
+            request_bytes = min(request_bytes, sum(len(item.prompts) for item in batches.values()))
+        task = asyncio.create_task(self._commit_until_known(list(batches.values())))
+        self._batch_bytes[task] = batch_bytes
+        task.add_done_callback(self._batch_bytes.pop)
+        task.add_done_callback(self._handle_task_end)
+        self._commits.append((list(batches), task, request_bytes))
+        self._in_flight_bytes += request_bytes
+        return True
 
     def start_lookup(self, shard: Shard, has_interval: bool) -> None:
         """If commits end within their interval, a lookup is no faster and only costs CPU."""

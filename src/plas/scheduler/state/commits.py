@@ -11,6 +11,7 @@ from plas.protocol.frames import CommandFrame
 from plas.protocol.routing import split_program_key
 from plas.protocol.usage import UsageRecord
 from plas.scheduler.state.entities import Program, Waiter
+from plas.scheduler.state.history import measure_result
 from plas.scheduler.state.reads import PendingRead, ReadQueue
 from plas.scheduler.state.records import PACKED_LOCATION, CallRecord, CallSummary, PromptLocation
 from plas.scheduler.state.trace_records import TraceRecord
@@ -23,6 +24,10 @@ from plas.store.interface import (
     Read,
 )
 
+MAX_TRANSACTION_BYTES = 4 << 20
+"""The event that takes a transaction to this size is its last one."""
+ENTRY_BYTES = 2048
+"""A changed program counts as this size, which limits the time that its batch takes to encode."""
 MAX_SNAPSHOT_BYTES_PER_COMMIT = 8 << 20
 MAX_DEFERRED_REPLY_BYTES_PER_COMMIT = 1 << 20
 MIN_REPLY_BYTES = 1024
@@ -75,6 +80,7 @@ class Transaction(msgspec.Struct):
     prompts: list[bytes] = []
     prompt_bytes: int = 0
     results: list[tuple[int, Call]] = []
+    result_bytes: int = 0
     summaries: dict[str, list[bytes]] = {}
     """The summaries of `results`, by program."""
     erased_calls: dict[str, list[CallSummary]] = {}
@@ -100,6 +106,10 @@ class Transaction(msgspec.Struct):
 
     def is_empty(self) -> bool:
         return not (self.programs or self.replies or self.commands or self.usage)
+
+    def is_full(self) -> bool:
+        entry_bytes = ENTRY_BYTES * len(self.programs)
+        return self.prompt_bytes + self.result_bytes + entry_bytes >= MAX_TRANSACTION_BYTES
 
     def changes_program(self, key: str) -> bool:
         rows = self.moved_rows
@@ -134,7 +144,9 @@ class CommitQueue:
         """By peer, the `TextDeltas.batches` that follow `_messages`. The previews of many frames
         thus share one message."""
         self.in_flight: deque[Transaction] = deque()
-        """The transactions whose batches the store is committing, oldest first."""
+        """The transactions that have a batch and are not committed, oldest first."""
+        self.queued_batches: deque[Batch] = deque()
+        """Those of the last of `in_flight`, which were full before the driver could take them."""
         self.reads = ReadQueue()
         self.tombstone_ranges: dict[str, TombstoneRange] = {}
         """By tenant. A commit that can write another kind of row for one removes its entry."""
@@ -196,6 +208,7 @@ class CommitQueue:
         transaction = self.transaction
         result_id = transaction.number << RESULT_INDEX_BITS | len(transaction.results)
         transaction.results.append((result_id, result))
+        transaction.result_bytes += measure_result(result)
         return result_id
 
     def add_prompt(self, program: Program, record: CallRecord, content: bytes) -> None:

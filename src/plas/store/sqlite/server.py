@@ -52,6 +52,8 @@ from plas.store.sqlite.messages import (
 
 DATABASE_FILE_NAME = "store.sqlite"
 READER_COUNT = 4
+MAX_GROUP_BYTES = 8 << 20
+"""A transaction takes no further commit once its batches have this size."""
 _UNCHECKED_OPERATIONS = (
     ReadPendingMigration,
     ReadState,
@@ -71,7 +73,7 @@ WriteResult = Success | Failure | DeferredRead
 
 
 class SqliteServer:
-    """One thread commits all waiting requests in one transaction. Other threads do their reads.
+    """One thread commits the waiting requests in groups. Other threads do their reads.
 
     A heartbeat therefore waits for the running transaction at most, and never for a read of
     prompts, results or the log.
@@ -131,9 +133,7 @@ class SqliteServer:
         while True:
             await self._has_requests.wait()
             self._has_requests.clear()
-            # A client has given up the requests of a closed connection, and will repeat them.
-            group = [entry for entry in self._waiting if entry[0].is_open]
-            self._waiting = []
+            group = self._take_group()
             results = await asyncio.get_running_loop().run_in_executor(
                 self._write_executor, self._write_group, [entry[1] for entry in group]
             )
@@ -142,6 +142,23 @@ class SqliteServer:
                     connection.send(result)
                 else:
                     self._tasks.create_task(self._send_read(connection, request.request_id, result))
+
+    def _take_group(self) -> list[tuple[rpc.Connection, Request]]:
+        """Keep each connection's order. A lease has its own, so it passes the commits that wait."""
+        # A client has given up the requests of a closed connection, and will repeat them.
+        waiting = [entry for entry in self._waiting if entry[0].is_open]
+        group, self._waiting, size_bytes = [], [], 0
+        deferred_connections: set[rpc.Connection] = set()
+        for connection, request in waiting:
+            batches = request.operation.batches if type(request.operation) is Commit else ()
+            if connection in deferred_connections or (batches and size_bytes >= MAX_GROUP_BYTES):
+                deferred_connections.add(connection)
+                self._waiting.append((connection, request))
+                self._has_requests.set()
+            else:
+                group.append((connection, request))
+                size_bytes += sum(batch.measure_bytes() for batch in batches)
+        return group
 
     def _write_group(self, requests: list[Request]) -> list[WriteResult]:
         try:

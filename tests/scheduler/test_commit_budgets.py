@@ -1,0 +1,52 @@
+"""However long the store is away, each commit has a bounded size."""
+
+import pytest
+
+from plas.protocol import calls
+from plas.protocol.engines import Dispatch
+from plas.protocol.sampling import Sampling
+from plas.protocol.segments import pack_segment
+from plas.scheduler.state.commits import MAX_TRANSACTION_BYTES
+from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
+
+VALUE_BYTES = MAX_TRANSACTION_BYTES // 4
+MAX_BATCH_BYTES = MAX_TRANSACTION_BYTES + 2 * VALUE_BYTES
+
+
+@pytest.mark.parametrize("committed_count", [0, 2, 100])
+def test_results_of_a_store_outage_are_committed_in_pieces(harness, committed_count):
+    replies = [harness.submit(f"c{index}", wait=calls.Wait.FINAL) for index in range(20)]
+    dispatches = harness.host.take_commands(Dispatch)
+    assert len(dispatches) == 20
+    results = [build_finished(dispatch, text="x" * VALUE_BYTES) for dispatch in dispatches]
+    for result in results:  # No commit can start between these frames.
+        harness.shard.handle_frame(harness.host.build_frame(result), harness.now)
+    for _ in range(committed_count):
+        if (batch := harness.take_batch()) is not None:
+            assert batch.measure_bytes() <= MAX_BATCH_BYTES
+            harness.shard.complete_batch(harness.database.commit([batch])[0].reads, harness.now)
+    harness.take_batch(0)
+    stored_count = min(4 * committed_count, 20)
+    assert sum(map(bool, replies)) == stored_count
+    harness.fail_over()
+    harness.host.attach(*results[stored_count:])
+    assert {harness.get_call(f"c{index}").status for index in range(20)} == {"completed"}
+    assert harness.get_service_us() == 20 * results[0].service_us
+
+
+@pytest.mark.parametrize("path", ["live", "read", "lookup"])
+def test_waiting_prompts_are_committed_in_pieces(harness, path):
+    for index in range(20 if path == "live" else 0):
+        harness.program_id = f"p{index}"
+        harness.submit("first")
+    batches = harness.record_batches()
+    for index in range(20):
+        fields = "c", 1, pack_segment(index, 100), bytes(VALUE_BYTES), Sampling(64)
+        request = calls.Submit(1000 + index, 0, "t", f"p{index}", *fields)
+        harness.shard.handle_request(GATEWAY_PEER, request, harness.now)
+    if path == "lookup":
+        harness.shard.complete_lookup(harness.shard.take_lookup(), True, harness.now)
+    harness.commit()
+    assert sum(len(batch.prompts) for batch in batches) == 20 * VALUE_BYTES
+    assert max(batch.measure_bytes() for batch in batches) <= MAX_BATCH_BYTES
+    assert all(harness.replies[1000 + index] for index in range(20))
