@@ -4,6 +4,7 @@ import pytest
 
 from plas.scheduler.server import driver
 from plas.scheduler.server.leases import LEASE_S
+from plas.scheduler.shard import Shard
 from tests.fault_simulation.test_stale_stores import start_fleet
 
 __all__ = ["start_fleet"]
@@ -30,14 +31,23 @@ def record_owners(fleet, monkeypatch, get_pause_s):
 
 
 @pytest.mark.parametrize("replay_s", [LEASE_S / 2, LEASE_S * 2, LEASE_S * 5])
-def test_shard_settles_on_one_owner_after_a_pause(start_fleet, monkeypatch, replay_s):
-    """Callbacks take no virtual time, so a pause stands for the replay on the event loop."""
-    fleet = start_fleet()
-    owners = record_owners(fleet, monkeypatch, lambda count: replay_s if count > 1 else 0)
+def test_slow_replay_causes_no_further_takeover(start_fleet, monkeypatch, replay_s):
+    """Callbacks take no virtual time, so a pause stands for each event of the replay."""
+    fleet, step_s = start_fleet(), 0.05
+    owners = record_owners(fleet, monkeypatch, lambda count: 0)
+    take_over_programs = Shard.take_over_programs
+
+    def take_over_slowly(shard, replay):
+        for _ in range(round(replay_s / step_s)):
+            owners[-1].pause(step_s)
+            yield driver.MAX_TAKEOVER_BYTES_PER_EVENT
+        yield from take_over_programs(shard, replay)
+
+    monkeypatch.setattr(Shard, "take_over_programs", take_over_slowly)
     [first_owner] = owners
     first_owner.pause(LEASE_S * 1.5)
     fleet.simulation.run_for(60)
-    assert len(owners) - 1 in (1, 2)
+    assert len(owners) == 2
 
 
 def test_pause_during_a_takeover_does_not_delay_the_next_failover(start_fleet, monkeypatch):
@@ -51,7 +61,6 @@ def test_pause_during_a_takeover_does_not_delay_the_next_failover(start_fleet, m
     assert len(owners) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second resembles a slow replay")
 def test_pauses_during_two_takeovers_do_not_delay_the_next_failover(start_fleet, monkeypatch):
     fleet = start_fleet()
     owners = record_owners(fleet, monkeypatch, lambda count: {2: 20, 3: 200}.get(count))

@@ -149,29 +149,6 @@ def test_only_a_scheduler_that_is_slower_than_its_peers_loses_its_shards(
     assert table.plan_owners(2) == dict(enumerate(expected_owners))
 
 
-@pytest.mark.parametrize(("has_committed", "silence_s"), [(False, 65), (True, 4)])
-def test_lease_expires_after_a_pause_during_a_replay(has_committed, silence_s):
-    table = LeaseTable()
-    table.observe_replay(1, COMMIT_NUMBER - has_committed, 600)
-    observe_silent_peer(table, round(silence_s / HEARTBEAT_INTERVAL_S))
-    assert [row.incarnation for row in table.list_live()] == [1]
-
-
-def test_commit_that_ends_a_replay_grace_renews_the_lease_of_its_owner():
-    table = LeaseTable()
-    table.observe_replay(1, COMMIT_NUMBER, 600)
-    observe_silent_peer(table, 2 * LEASE_POLL_COUNT)
-    live_counts = []
-    for _ in range(LEASE_POLL_COUNT + 2):
-        membership = deepcopy(table.membership)
-        membership.schedulers[0].heartbeat_count += 1
-        membership.shards[1] = ShardRow(1, 1, 2, COMMIT_NUMBER + 1)
-        table.observe(membership, HEARTBEAT_INTERVAL_S)
-        live_counts.append(len(table.list_live()))
-    assert live_counts[:LEASE_POLL_COUNT] == [2] * LEASE_POLL_COUNT
-    assert live_counts[-1] == 1
-
-
 def test_scheduler_with_a_slow_link_takes_the_shards_of_a_partitioned_one():
     table = LeaseTable()
     observe_peer_counts(table, [(1, 1), (1, 1)])

@@ -11,7 +11,13 @@ from plas.protocol.engines import Dispatch
 from plas.scheduler.core import submission
 from plas.scheduler.log import compaction
 from plas.scheduler.log import writer as log
-from plas.scheduler.log.compaction import ENTRY_SHARE, Compaction, LogLimits
+from plas.scheduler.log.compaction import (
+    ENTRY_SHARE,
+    MAX_COMPACTED_BYTES_PER_COMMIT,
+    PURGE_DURATION_S,
+    Compaction,
+    LogLimits,
+)
 from plas.scheduler.state import commits, reads
 from plas.store.sqlite import reads as sqlite
 from tests.scheduler.shard_harness import build_finished
@@ -97,6 +103,57 @@ def test_snapshots_take_the_same_share_of_the_entries_at_any_rate(entry_bytes_pe
             compaction.complete_key(1000)
             snapshot_bytes += 1000
     assert snapshot_bytes / (number * entry_bytes) == pytest.approx(ENTRY_SHARE, rel=0.05)
+
+
+def run_compactions(compaction, duration_s, prompt_bytes_per_s=0):
+    """Yield the time, the number and the log bytes of each commit, with 100 MB of programs."""
+    keys, now, number = ["program"] * 2000, 0.0, 0
+    while (now := now + 0.02) < duration_s:
+        if prompt_bytes_per_s or compaction.needs_commit(now):
+            number += 1
+            compaction.start_purge_if_due(now)
+            compaction.start_if_due(number, keys, now)
+            compaction.add_credit(100, size_bytes := int(0.02 * prompt_bytes_per_s), now)
+            while compaction.get_next_key() is not None:
+                compaction.complete_key(50_000)
+                size_bytes += 50_000
+            yield now, number, size_bytes
+
+
+@pytest.mark.parametrize("prompt_bytes_per_s", [3_000_000, 30_000_000])
+def test_prompts_do_not_outrun_the_compaction_of_idle_programs(prompt_bytes_per_s):
+    compaction, totals = Compaction(LogLimits(), 1, 1, [], 0, 0.0), [0]
+    for _, _, size_bytes in run_compactions(compaction, 2000, prompt_bytes_per_s):
+        totals.append(totals[-1] + size_bytes)
+        assert totals[-1] - totals[compaction.log_start - 1] < 2 * LogLimits().retained_bytes
+
+
+def test_purge_has_a_deadline_and_small_commits():
+    compaction, purged_at = Compaction(LogLimits(), 1, 1, [], 0, 0.0), math.inf
+    for now, number, size_bytes in run_compactions(compaction, 100):
+        assert size_bytes < 2 * MAX_COMPACTED_BYTES_PER_COMMIT
+        if now > 10 and not compaction.purge_number:
+            compaction.purge_number = number + 1
+        if 0 < compaction.purge_number <= compaction.log_start:
+            purged_at = min(purged_at, now)
+    assert 10 + PURGE_DURATION_S < purged_at < 12 + 2 * PURGE_DURATION_S
+
+
+def test_compaction_ends_although_takeovers_are_more_frequent(build_harness, monkeypatch):
+    monkeypatch.setattr(compaction, "MIN_BYTES_PER_S", 1000)
+    harness = build_harness(log_limits=SMALL_LIMITS)
+    for index in range(40):
+        harness.program_id = f"p{index}"
+        harness.submit("a", content=b"text")
+        harness.host.complete_next()
+    batches = harness.record_batches()
+    for _ in range(40):
+        harness.advance(1, harness.host)
+        harness.restart()
+    assert batches[-1].log_start > batches[0].number
+    assert len(harness.shard.programs.live) == 40
+    harness.submit("b", parent="a")
+    assert [part.content for part in harness.send(calls.GetPrompt, "b")[0].parts] == [b"text", b"b"]
 
 
 @pytest.mark.parametrize("settings", [{"idle_timeout_s": 1.0}, {"log_limits": SMALL_LIMITS}])

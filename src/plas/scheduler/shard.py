@@ -1,6 +1,6 @@
 """One shard under one epoch: a sans-I/O state machine over its programs and engines."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from copy import copy
 
 import msgspec
@@ -69,6 +69,9 @@ from plas.scheduler.state.usage import UsageTotals
 from plas.scheduler.state.volatile_prompts import VolatilePrompts
 from plas.store.interface import Acquisition, Batch, ReadResult, StoredProgram
 
+TAKEOVER_BYTES_PER_CALL = 4096
+"""The takeover of a program or an open call takes as long as that of this much history."""
+
 
 class Shard:
     """Times are model seconds. A peer is any integer that identifies a connection.
@@ -100,8 +103,12 @@ class Shard:
         trace_sink: list[TraceRecord] | None = None,
         probes: PeerProbes | None = None,
         quarantine: Quarantine | None = None,
+        replay: Replay | None = None,
     ) -> None:
-        """`usage_origin` must be random. A log that already has an origin keeps its own."""
+        """`usage_origin` must be random. A log that already has an origin keeps its own.
+
+        A caller that passes the `replay` of the log must next exhaust `take_over_programs`.
+        """
         self.index = index
         self.epoch = acquisition.epoch if acquisition else 1
         self.commit_number = acquisition.commit_number if acquisition else 0
@@ -116,7 +123,8 @@ class Shard:
         commits.trace_sink = trace_sink
         self.hosts = HostLinks(index, self.epoch, commits, usage_origin)
         self.hosts.recovery_version = recovery_version
-        replay = Replay(acquisition.records if acquisition else ())
+        is_stepwise = replay is not None
+        replay = replay or Replay(acquisition.records if acquisition else ())
         record = replay.shard or ShardRecord(usage_origin - 1, "")
         self.lost_hosts: tuple[LostHost, ...] = record.lost_hosts
         self.peak_node_counts = record.peak_node_counts
@@ -149,10 +157,7 @@ class Shard:
         self.log_purge = LogPurge(commits, self._log)
         self._create_state(settings, create_policy, replay, now)
         self._create_handlers()
-        self._take_over_programs(replay, now)
         self._resize = resize = self._create_resize_handler(guard, record) if guard else None
-        if resize is not None:
-            resize.stale.unload_programs(now)
         self._retention = Retention(
             commits=commits,
             programs=self.programs,
@@ -164,6 +169,8 @@ class Shard:
             exporter=resize.exporter if resize else None,
             undo_move=self._undo_move,
         )
+        for _ in () if is_stepwise else self.take_over_programs(replay):
+            pass
 
     def _create_state(
         self, settings: PolicySettings, create_policy: PolicyFactory, replay: Replay, now: float
@@ -320,13 +327,19 @@ class Shard:
     def _undo_move(self, stored: StoredProgram, now: float) -> bool:
         return self._resize is not None and self._resize.cancelled_moves.undo_move(stored, now)
 
-    def _take_over_programs(self, replay: Replay, now: float) -> None:
+    def take_over_programs(self, replay: Replay) -> Iterator[int]:
+        """Make the programs of `replay` live, and yield the size in bytes of each step."""
+        now = self._ticked_at
         for key, snapshot in replay.snapshots.items():
             program = self._takeover.take_over_program(key, snapshot, replay.written_at, now)
             if not (replay.shard and replay.shard.has_call_index):
                 id_hashes = map(hash_id, (*program.history, *program.open_calls))
                 self._commits.add_call_keys(key, build_migrated_keys(key, id_hashes))
+            yield program.history_bytes + TAKEOVER_BYTES_PER_CALL * (1 + len(program.open_calls))
         self.programs.restore_idle_times(replay.snapshots, self._time_scale, now)
+        if self._resize is not None:
+            self._resize.stale.find_live_programs()
+            self._resize.stale.unload_programs(now)
 
     @property
     def counters(self) -> Counters:

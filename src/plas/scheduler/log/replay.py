@@ -1,6 +1,6 @@
 """Rebuilds a shard's state from its commit records at a takeover."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 import msgspec
 
@@ -37,7 +37,7 @@ class _LoggedProgram(msgspec.Struct, gc=False):
 class Replay:
     """The live programs and the usage totals that `records` hold."""
 
-    def __init__(self, records: Iterable[bytes]) -> None:
+    def __init__(self, records: Iterable[bytes] = ()) -> None:
         self.compaction_starts: list[CompactionStart] = []
         self.shard: ShardRecord | None = None
         self.written_at: float | None = None
@@ -48,30 +48,54 @@ class Replay:
         self.exported_programs: dict[str, list[bytes]] = {}
         self.transferred_keys: TransferredKeysRecord | None = None
         self.usage: dict[UsageKey, UsageRecord] = {}
+        self.snapshots: dict[str, ProgramSnapshot] = {}
+        self.compacted_keys: set[str] = set()
+        """The programs with a snapshot since the last of `compaction_starts`."""
+        self.size_bytes = 0
+        for _ in self.apply_records(list(records)):
+            pass
+
+    def apply_records(self, records: list[bytes]) -> Iterator[int]:
+        """Empty `records`, which are the whole log. Yield the size in bytes of each step."""
         programs: dict[str, _LoggedProgram] = {}
-        for record in map(_decode_commit_record, records):
-            self.compaction_starts = record.compaction_starts or self.compaction_starts
-            self.shard = record.shard or self.shard
-            self.written_at, self.uptime_s = record.written_at, record.uptime_s
-            self.has_commits = True
-            if record.policy_state:
-                self.policy_states = {"": record.policy_state}
-            self.policy_states = record.policy_states or self.policy_states
-            self.exported_programs |= record.exported_programs
-            if (keys := record.transferred_keys) is not None:
-                if self.transferred_keys and self.transferred_keys.resize_id == keys.resize_id:
-                    self.transferred_keys.untracked_version = keys.untracked_version
-                    self.transferred_keys.call_keys += keys.call_keys
-                else:
-                    self.transferred_keys = keys
-            for usage in record.usage:
-                previous = self.usage.get((usage.origin, usage.tenant))
-                if previous and usage.day and not usage.history:
-                    usage.history = previous.history
-                self.usage[usage.origin, usage.tenant] = usage
-            for entry in record.changes + record.snapshots:
-                _apply_entry(programs, entry)
-        self.snapshots = {key: _build_snapshot(key, program) for key, program in programs.items()}
+        records.reverse()
+        while records:
+            size_bytes = len(records[-1])
+            self._apply_record(_decode_commit_record(records.pop()), programs)
+            self.size_bytes += size_bytes
+            yield size_bytes
+        for key in list(programs):
+            program = programs.pop(key)
+            self.snapshots[key] = _build_snapshot(key, program)
+            yield sum(len(entry.state) for entry in program.entries)
+
+    def _apply_record(
+        self, record: CommitRecord[msgspec.Raw], programs: dict[str, _LoggedProgram]
+    ) -> None:
+        if record.compaction_starts:
+            self.compaction_starts, self.compacted_keys = record.compaction_starts, set()
+        self.shard = record.shard or self.shard
+        self.written_at, self.uptime_s = record.written_at, record.uptime_s
+        self.has_commits = True
+        if record.policy_state:
+            self.policy_states = {"": record.policy_state}
+        self.policy_states = record.policy_states or self.policy_states
+        self.exported_programs |= record.exported_programs
+        if (keys := record.transferred_keys) is not None:
+            if self.transferred_keys and self.transferred_keys.resize_id == keys.resize_id:
+                self.transferred_keys.untracked_version = keys.untracked_version
+                self.transferred_keys.call_keys += keys.call_keys
+            else:
+                self.transferred_keys = keys
+        for usage in record.usage:
+            previous = self.usage.get((usage.origin, usage.tenant))
+            if previous and usage.day and not usage.history:
+                usage.history = previous.history
+            self.usage[usage.origin, usage.tenant] = usage
+        for entry in record.changes + record.snapshots:
+            _apply_entry(programs, entry)
+            if entry.is_snapshot:
+                self.compacted_keys.add(entry.key)
 
     def list_pools(self) -> tuple[PoolRecord, ...]:
         if (shard := self.shard) is None:

@@ -71,10 +71,16 @@ class LogWriter:
             acquisition.log_start,
             acquisition.replay_start,
             replay.compaction_starts,
-            sum(map(len, acquisition.records)),
+            replay.size_bytes,
             now,
         )
         self._compaction.purge_number = replay.shard.purge_number if replay.shard else 0
+        starts = replay.compaction_starts
+        if starts and starts[-1].commit_number > acquisition.replay_start:
+            logged_keys = [key for key in replay.snapshots if key in replay.compacted_keys]
+            other_keys = (key for key in replay.snapshots if key not in replay.compacted_keys)
+            self._compaction.start_purge_if_due(now)
+            self._compaction.resume([*other_keys, *replay.usage], logged_keys, now)
         self.exported_programs = ExportedPrograms(replay.exported_programs)
         self._retention_clock = retention_clock
         self._logged_uptime_s = retention_clock.uptime_s
@@ -229,11 +235,14 @@ class LogWriter:
                 usage.append(self._usage[key])
                 snapshot_bytes = USAGE_RECORD_BYTES + len(usage[-1].history)
             elif (program := live.get(key)) is not None:
+                dropped_count = program.record.dropped_prompt_count
                 prompt_bytes -= self._move_prompts_out_of_log(program, prompt_bytes)
                 if prompt_bytes <= 0:
                     break
-                snapshots.append(msgspec.Raw(encode_record(_build_snapshot_entry(program))))
-                snapshot_bytes = len(snapshots[-1])
+                has_changed = program.record.dropped_prompt_count != dropped_count
+                if has_changed or not compaction.is_next_key_logged():
+                    snapshots.append(msgspec.Raw(encode_record(_build_snapshot_entry(program))))
+                    snapshot_bytes = len(snapshots[-1])
             compaction.complete_key(snapshot_bytes)
         return snapshots
 

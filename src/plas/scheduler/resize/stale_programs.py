@@ -20,7 +20,7 @@ from plas.store.interface import ReadProgramKeys, ReadResult, StoredProgram
 
 
 class StalePrograms:
-    """Create this after the log's programs have become live. An owner gains no stale ones later."""
+    """An owner gains no stale live programs after its takeover."""
 
     def __init__(
         self,
@@ -29,7 +29,7 @@ class StalePrograms:
         programs: Programs,
         exporter: Exporter,
     ) -> None:
-        self.live_keys = set(filterfalse(guard.may_serve, programs.live))
+        self.live_keys: set[str] = set()
         self._guard = guard
         self._commits = commits
         self._programs = programs
@@ -39,6 +39,10 @@ class StalePrograms:
         self._pending_read_count = 0
         self._scanned_version = 0
         """The `PurgeStalePrograms.map_version` for which the last scan began."""
+
+    def find_live_programs(self) -> None:
+        """Call this once the log's programs have become live."""
+        self.live_keys = set(filterfalse(self._guard.may_serve, self._programs.live))
 
     def unload_programs(self, now: float) -> None:
         """Store as many of the live ones as the next commit can take."""

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from itertools import count
 from typing import TypeVar
 
@@ -21,6 +21,7 @@ from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
 from plas.scheduler.core.lookups import PendingLookup
 from plas.scheduler.core.slot_guard import SlotGuard
+from plas.scheduler.log.replay import Replay
 from plas.scheduler.server.balancing import BalancingDriver
 from plas.scheduler.server.cell_monitor import CellMonitor
 from plas.scheduler.server.clock import WallClock
@@ -49,6 +50,8 @@ from plas.store.interface import (
 )
 from plas.store.rollback import RollbackDetector
 
+MAX_TAKEOVER_BYTES_PER_EVENT = 1 << 20
+"""Heartbeats and the other shards run between the events of a takeover."""
 EXPIRY_INTERVAL_TICKS = 8
 STORE_SILENCE_S = 1.0
 """After this, the silence of an engine host is no evidence against it."""
@@ -102,6 +105,7 @@ class SchedulerServer:
         self._pipeline = CommitPipeline(store, self._apply_outcomes)
         self._commit_timer = CommitTimer()
         self._first_calls = FirstCalls(self.shards, self._pipeline, self._commit_timer)
+        self._takeovers: dict[int, Iterator[int]] = {}
         self._inbox = Inbox()
         self._messages = MessageHandler(
             name, cell, self, store, self._peers, self._pipeline, self._inbox
@@ -118,16 +122,39 @@ class SchedulerServer:
     def add_shard(
         self, index: int, acquisition: Acquisition, remaining_lease_s: float = 0.0
     ) -> None:
-        """`remaining_lease_s` is that of the former owner."""
+        """Start the takeover, which a small log ends. `remaining_lease_s` is the former owner's."""
         self.drop_shard(index)
         self._pipeline.cancel_obsolete_commits(self.shards.values())
+        self._takeovers[index] = self._take_over_shard(index, acquisition, remaining_lease_s)
+        self.continue_takeover(index)
+
+    def continue_takeover(self, index: int) -> bool:
+        """Do the work of one event. Return whether more can remain."""
+        size_bytes = 0
         try:
-            shard = self.shards[index] = self._create_shard(index, acquisition)
-            shard.hosts.extend_timeouts(remaining_lease_s)
-            self.monitor.restore_lost_nodes(shard)
+            for step_bytes in self._takeovers.get(index, ()):
+                if (size_bytes := size_bytes + step_bytes) >= MAX_TAKEOVER_BYTES_PER_EVENT:
+                    return True
         except Exception as error:
             self.discard_shard(index, error)
+        self._takeovers.pop(index, None)
+        return False
+
+    def _take_over_shard(
+        self, index: int, acquisition: Acquisition, remaining_lease_s: float
+    ) -> Iterator[int]:
+        replay, recovery_version = Replay(), self.recovery_version
+        shard_count = self.slot_maps.get_shard_count()
+        yield from replay.apply_records(acquisition.records)
+        shard = self._create_shard(index, acquisition, replay)
+        yield from shard.take_over_programs(replay)
+        is_removed = self.slot_maps.get_shard_count() <= index < shard_count
+        if is_removed or recovery_version != self.recovery_version:
+            shard.close()
             return
+        self.shards[index] = shard
+        shard.hosts.extend_timeouts(remaining_lease_s)
+        self.monitor.restore_lost_nodes(shard)
         logger.info(
             "acquired shard %d at epoch %d with %d live programs",
             *(index, acquisition.epoch, len(shard.programs.live)),
@@ -136,7 +163,7 @@ class SchedulerServer:
         self.balancing.repeat_summaries()
         self._announce()
 
-    def _create_shard(self, index: int, acquisition: Acquisition) -> Shard:
+    def _create_shard(self, index: int, acquisition: Acquisition, replay: Replay) -> Shard:
         config = self.config
         return Shard(
             index,
@@ -152,6 +179,7 @@ class SchedulerServer:
             trace_sink=self.traces.records,
             probes=self._peers.probes,
             quarantine=self.failures.quarantines[index],
+            replay=replay,
         )
 
     def apply_config(self, config: ClusterConfig, is_requested: bool = True) -> None:

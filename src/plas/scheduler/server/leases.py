@@ -13,9 +13,6 @@ from plas.store.interface import Membership, SchedulerRow
 SUSPICION_S = 0.5
 LEASE_S = 3.0
 REMOVAL_S = 60.0
-REPLAY_GRACE_FACTOR = 3.0
-MAX_REPLAY_GRACE_S = 60.0
-"""A pause of the process during a replay looks like a long replay."""
 CONNECTIVITY_DEBOUNCE_S = 2.0
 """Exceeds the skew with which schedulers see the same gateway or engine host fail or return."""
 MIN_HOLD_DOWN_S, MAX_HOLD_DOWN_S = 60.0, 960.0
@@ -114,8 +111,6 @@ class LeaseTable:
         self._dead_incarnations: set[int] = set()
         self._renewed_incarnations: set[int] = set()
         self._degraded_incarnations: set[int] = set()
-        self._replay_graces_s: dict[tuple[int, int], float] = {}
-        """By shard and commit number. No further lease expires until then, or the next commit."""
         self._transitions_s: dict[int, float] = {}
         """For how long each scheduler's counts have contradicted `_degraded_incarnations`."""
 
@@ -130,26 +125,10 @@ class LeaseTable:
             else 0.0
             for row in membership.schedulers
         }
-        for shard, commit_number in self._replay_graces_s:
-            for row in membership.shards:
-                # The owner's first commit after its replay can precede its next heartbeat.
-                has_committed = row.shard == shard and row.commit_number > commit_number
-                owner = row.owner_incarnation
-                if (
-                    has_committed
-                    and owner in self._heartbeat_ages_s.keys() - self._dead_incarnations
-                ):
-                    self._heartbeat_ages_s[owner] = 0.0
-        self._replay_graces_s = {
-            key: grace_s - elapsed_s
-            for row in membership.shards
-            if (grace_s := self._replay_graces_s.get(key := (row.shard, row.commit_number), 0)) > 0
-        }
         self._dead_incarnations = {
             incarnation
             for incarnation, age_s in self._heartbeat_ages_s.items()
-            if (age_s > LEASE_S and not self._replay_graces_s)
-            or (age_s and incarnation in self._dead_incarnations)
+            if age_s > LEASE_S or (age_s and incarnation in self._dead_incarnations)
         }
         self._renewed_incarnations = {
             row.incarnation
@@ -159,15 +138,6 @@ class LeaseTable:
         }
         self.membership = membership
         self._observe_connectivity(elapsed_s)
-
-    def observe_replay(self, shard: int, commit_number: int, duration_s: float) -> None:
-        """Record that the replay of a shard's log has blocked this scheduler's heartbeats.
-
-        A peer that has taken the shard during that silence is about to be silent for as long. A
-        commit after `commit_number` shows that the shard's owner has finished its replay.
-        """
-        grace_s = min(REPLAY_GRACE_FACTOR * duration_s, MAX_REPLAY_GRACE_S)
-        self._replay_graces_s[shard, commit_number] = grace_s
 
     def observe_outage(self) -> None:
         self._transitions_s.clear()

@@ -151,13 +151,10 @@ class Ownership:
             logger.warning("cannot acquire shard %d yet: %s", row.shard, error)
         else:
             if acquisition is not None and row.shard < self._server.slot_maps.get_shard_count():
-                started_at = time.monotonic()
                 remaining_lease_s = self._leases.get_remaining_lease_s(row.owner_incarnation)
                 self._server.add_shard(row.shard, acquisition, remaining_lease_s)
-                # The messages that have arrived during the replay prolong its stall.
-                await asyncio.sleep(HEARTBEAT_INTERVAL_S / 4)
-                duration_s = time.monotonic() - started_at
-                self._leases.observe_replay(row.shard, acquisition.commit_number, duration_s)
+                while self._server.continue_takeover(row.shard):
+                    await asyncio.sleep(0)
         finally:
             del self._acquisitions[row.shard]
 

@@ -239,9 +239,7 @@ class PostgresStore:
             )
             acquisition = msgspec.json.decode(reply, type=Acquisition) if reply else None
             if acquisition is not None:
-                call = f"CALL read_log($1, $2, $3, {LOG_PAGE_BYTES}, NULL)"
-                await acquisition.load_records(partial(connection.fetchval, call, shard, epoch + 1))
-                acquisition.records = list(map(decompress_value, acquisition.records))
+                await acquisition.load_records(partial(_read_log, connection, shard, epoch + 1))
         if acquisition is not None:
             self._acquisition_ids[shard] = acquisition_id
         return acquisition
@@ -365,6 +363,13 @@ class PostgresStore:
                     raise
                 await migrate_schema(connection, self._schema, self._layout)
                 raise StoreUnavailableError(f"the schema was missing: {error}") from error
+
+
+async def _read_log(
+    connection: asyncpg.Connection, shard: int, epoch: int, first_number: int
+) -> list[bytes]:
+    call = f"CALL read_log($1, $2, $3, {LOG_PAGE_BYTES}, NULL)"
+    return list(map(decompress_value, await connection.fetchval(call, shard, epoch, first_number)))
 
 
 def _pack_batches(batches: list[Batch]) -> tuple[str, bytes]:
