@@ -1,6 +1,7 @@
 """The load of a shard's engines."""
 
 import math
+from collections import Counter
 from collections.abc import Container
 from operator import attrgetter, mul
 from typing import NamedTuple
@@ -231,8 +232,8 @@ class EnginePool:
         """The totals of the shard's queued and bound calls, without batch calls."""
         self.batch_call_count = 0
         self._least_loaded_by_group: dict[EngineGroup[EngineLoad], EngineLoad] = {}
-        self._excluded_tenants: set[str] | None = None
-        """The union over all engines, or None after a change."""
+        self._exclusion_counts: Counter[str] = Counter()
+        """By tenant, the engines that exclude it. No count is 0."""
         self._measured_terms: list[StepTerms] = []
 
     @staticmethod
@@ -253,7 +254,8 @@ class EnginePool:
             engine.policy_state = None
             load.is_usable = False
             (self.added_loads if load in self.added_loads else self.loads).remove(load)
-            self.index, self._excluded_tenants = self.index.update_engines(self.loads), None
+            self.index = self.index.update_engines(self.loads)
+            self._count_exclusions(load.excluded_tenants, ())
             self.reserved = [item for item in self.reserved if item is not load]
             self.update_least_loaded()
             # A restarted host adds its engines before their old handles are removed.
@@ -274,8 +276,8 @@ class EnginePool:
             load.is_reserved = load in reserved
 
     def set_exclusion(self, load: EngineLoad, tenants: tuple[str, ...], call_count: int) -> None:
-        if tenants != load.excluded_tenants:
-            self._excluded_tenants = None
+        if load.handle.policy_state is load:
+            self._count_exclusions(load.excluded_tenants, tenants)
         load.excluded_tenants, load.excluded_count = tenants, call_count
 
     def update_least_loaded(self) -> None:
@@ -331,12 +333,10 @@ class EnginePool:
         return load
 
     def get_restriction(self, call: OpenCall) -> Restriction:
-        if self._excluded_tenants is None:
-            self._excluded_tenants = set().union(*(load.excluded_tenants for load in self.loads))
         requirement = self.index.get_requirement(call)
         if self.index.get_group(requirement) is self.index.all:
             requirement = NO_REQUIREMENT
-        is_excluded = is_call_excluded(call, self._excluded_tenants)
+        is_excluded = is_call_excluded(call, self._exclusion_counts)
         return Restriction(requirement, call.program.tenant if is_excluded else None)
 
     def sample_candidates(self, call: OpenCall) -> list[EngineLoad]:
@@ -354,10 +354,17 @@ class EnginePool:
             load.is_usable, self.by_name[load.spec.name] = True, load
         self.loads += self.added_loads
         self.added_loads.clear()
-        self.index, self._excluded_tenants = self.index.update_engines(self.loads), None
+        self.index = self.index.update_engines(self.loads)
         specs = [load.spec for load in self.loads]
         measured_specs = [spec for spec in specs if spec.confidence] or specs
         self._measured_terms = list(map(_compute_step_terms, measured_specs))
         fastest_terms = tuple(map(min, zip(*self._measured_terms, strict=True)))
         for load in self.loads:
             load.estimate_terms(fastest_terms)
+
+    def _count_exclusions(self, removed: tuple[str, ...], added: tuple[str, ...]) -> None:
+        counts = self._exclusion_counts
+        counts.update(added)
+        for tenant in removed:
+            if count := counts.pop(tenant) - 1:
+                counts[tenant] = count

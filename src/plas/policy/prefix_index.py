@@ -9,7 +9,7 @@ from collections import OrderedDict
 from itertools import accumulate
 from typing import NamedTuple
 
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64_intdigest, xxh3_128_intdigest
 
 from plas.policy.engines import CANDIDATE_COUNT, EngineLoad, EnginePool
 from plas.protocol.segments import SEGMENT_BYTES, list_token_counts
@@ -23,6 +23,7 @@ LAST_MESSAGE_COUNT = 8
 PART_GROWTH = 1.05
 """Contexts that share a prefix share its parts, except for at most 5% of it."""
 ENTRIES_PER_ENGINE = 2048
+MAX_CACHED_PROMPT_COUNT = 1024
 
 
 class Copy(NamedTuple):
@@ -69,10 +70,12 @@ class PrefixIndex:
         self._pool = pool
         self._uses_by_hash: OrderedDict[int, dict[EngineLoad, float]] = OrderedDict()
         """The `Copy.used_at` of the engines that last received each prefix, oldest first."""
+        self._prefixes_by_hash: dict[int, list[tuple[int, int]]] = {}
+        """Of recent prompts. A call that others pass is matched again ten times a second."""
 
     def add_prompt(self, prompt: bytes, load: EngineLoad, now: float, ready_at: float) -> None:
         """Record that the prefill of `prompt` on `load` ends at `ready_at`."""
-        for prefix_hash, _ in _list_prefixes(prompt):
+        for prefix_hash, _ in self._get_prefixes(prompt):
             uses = self._uses_by_hash.get(prefix_hash)
             is_stored = uses and min(uses.values()) <= now
             self._add_prefix(prefix_hash, load, now if is_stored else ready_at)
@@ -86,13 +89,23 @@ class PrefixIndex:
         """Return each engine's longest start of `prompt`, and the longest prefilled by `now`."""
         copies: Copies = {}
         stored = None
-        for prefix_hash, token_count in reversed(_list_prefixes(prompt)):
-            for load, used_at in reversed(self._uses_by_hash.get(prefix_hash, {}).items()):
+        for prefix_hash, token_count in reversed(self._get_prefixes(prompt)):
+            if (uses := self._uses_by_hash.get(prefix_hash)) is None:
+                continue
+            for load, used_at in reversed(uses.items()):
                 if load not in copies:
                     copies[load] = Copy(token_count, used_at)
                 if stored is None and used_at <= now:
                     stored = Copy(token_count, used_at)
         return copies, stored
+
+    def _get_prefixes(self, prompt: bytes) -> list[tuple[int, int]]:
+        cache, prompt_hash = self._prefixes_by_hash, xxh3_128_intdigest(prompt)
+        if (prefixes := cache.get(prompt_hash)) is None:
+            if len(cache) >= MAX_CACHED_PROMPT_COUNT:
+                cache.clear()
+            prefixes = cache[prompt_hash] = _list_prefixes(prompt)
+        return prefixes
 
     def _add_prefix(self, prefix_hash: int, load: EngineLoad, used_at: float) -> None:
         entries = self._uses_by_hash

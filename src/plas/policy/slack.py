@@ -6,6 +6,7 @@ token per step, so one count of steps shows the progress of each, whatever their
 
 import math
 from collections.abc import Iterable
+from itertools import chain
 
 from plas.policy.views import OpenCall
 
@@ -33,6 +34,8 @@ class EngineSlack:
         self._weight_expires_at = -math.inf
         self._bound: _Progress = (0.0, 0.0, 0.0, 0.0)
         """From the current step on, no call's tolerance ends before this one's."""
+        self._late_call: OpenCall | None = None
+        """The last one that did not tolerate a delay. It usually refuses the next one too."""
 
     def advance(self, step_s: float, now: float) -> None:
         """Count the steps since the last change of the load. The other methods rely on this."""
@@ -62,6 +65,8 @@ class EngineSlack:
         if (progress := self._calls.pop(call, None)) is not None:
             total_weight = self._total_weight - self._compute_weights([progress])
             self._total_weight = max(total_weight, 0.0) if self._calls else 0.0
+        if call is self._late_call:
+            self._late_call = None
 
     def expect_return(self, weight: float, now: float) -> None:
         """A call has ended, whose successor would have `weight` and need this engine's cache."""
@@ -89,13 +94,15 @@ class EngineSlack:
         steps, time = self._step_count + step_count, self._counted_until + duration_s
         if not self._calls or time <= self._bound[0] + steps * self._bound[1]:
             return True
-        is_tolerated = all(
-            time - due_at - steps * earned_s <= max_lateness * (alone_s + steps * alone_step_s)
-            for due_at, earned_s, alone_s, alone_step_s in reversed(self._calls.values())
-        )
-        if is_tolerated and not max_lateness:  # The bound can be that of a call that has left.
-            self._set_bound(self._calls.values())
-        return is_tolerated
+        calls = self._calls
+        first = [(self._late_call, calls[self._late_call])] if self._late_call else ()
+        for call, (due_at, earned_s, alone_s, step_s) in chain(first, reversed(calls.items())):
+            if time - due_at - steps * earned_s > max_lateness * (alone_s + steps * step_s):
+                self._late_call = call
+                return False
+        if not max_lateness:  # The bound can be that of a call that has left.
+            self._set_bound(calls.values())
+        return True
 
     def _set_bound(self, calls: Iterable[_Progress]) -> None:
         step_count, ends_at, min_earned_s = self._step_count, math.inf, math.inf
