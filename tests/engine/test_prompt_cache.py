@@ -12,6 +12,7 @@ from plas.engine.adapter.enrolment import Enrolment
 from plas.engine.adapter.requests import Request
 from plas.engine.host.group import EngineGroup
 from plas.engine.host.prompt_cache import PromptCache, get_prompt_id
+from plas.engine.host.response_gate import ResponseGate
 from plas.protocol.engines import Abort, DropPrompts
 from plas.protocol.frames import CommandFrame
 from plas.protocol.settings import HOST_LEASE_S, Limits
@@ -85,7 +86,9 @@ def test_aborted_request_is_freed_without_a_collection(list_uncollected):
             is_sent.set()
             await asyncio.Future()
 
-        host = SimpleNamespace(clock=SimpleNamespace(get_time=lambda: harness.now))
+        host = SimpleNamespace(
+            clock=SimpleNamespace(get_time=lambda: harness.now), response_gate=ResponseGate()
+        )
         client = SimpleNamespace(stream_completion=stream_completion)
         config = Mock(limits=Limits(), time_scale=1.0, secret="", auth=Mock(api_keys={}))
         fields = {"spec": engine.spec, "info": harness.info, "model": None}

@@ -11,6 +11,7 @@ from aiohttp import web
 from plas.engine.adapter.client import ServerError
 from plas.engine.adapter.enrolment import BUDGET_OPTION, Enrolment
 from plas.engine.adapter.requests import Request
+from plas.engine.host.response_gate import ResponseGate
 from plas.protocol.settings import Limits
 from tests.engine.helpers import TIMEOUT_S, build_request
 from tests.engine.mock_server import CONTEXT_TOKENS, MockServer
@@ -95,6 +96,7 @@ def test_call_keeps_its_slot_while_the_server_counts_its_rejected_prompt():
     async def send_request():
         host = SimpleNamespace(
             clock=SimpleNamespace(get_time=lambda: harness.now),
+            response_gate=ResponseGate(),
             update_engine=lambda _engine, update: update(harness.now),
         )
         reject = AsyncMock(side_effect=ServerError("maximum context length", 400))

@@ -16,6 +16,7 @@ from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.health import STALL_TIMEOUT_S
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.host.prompt_cache import PromptCache
+from plas.engine.host.response_gate import ResponseGate
 from plas.protocol.calls import PromptPart
 from plas.protocol.engines import EngineSpec, Finished
 from plas.protocol.sampling import Sampling
@@ -142,6 +143,7 @@ class VirtualServer(Simulation):
         on_chunk(Chunk([Choice(Delta("Hi"), "stop")]))
 
     async def _serve(self):
+        self.response_gate = ResponseGate()
         enrolment = Enrolment(
             self,
             ClusterConfig(cells=[]),

@@ -7,6 +7,7 @@ results that exceed its budget instead, and fetches them again. See journal/back
 import asyncio
 import time
 from collections.abc import Callable
+from contextlib import suppress
 
 import msgspec
 import zstandard
@@ -15,9 +16,12 @@ from plas.gateway.pending import Operation
 from plas.protocol.calls import Call, CallState, Results
 from plas.protocol.fair_queue import FairQueue
 from plas.protocol.message_sizes import measure_output, measure_result
+from plas.runtime.supervision import start_background_task
 
 MIN_RENDERED_BYTES = 256 << 10
 MAX_HELD_BYTES = 128 << 20
+MAX_INLINE_BYTES = 2 << 20
+"""Larger token data is decompressed in a thread."""
 SLICE_S = 0.005
 PAUSE_RATIO = 0.25
 """Other requests, which take several iterations of the event loop, get this share of the time."""
@@ -36,14 +40,13 @@ class _Entry(msgspec.Struct, eq=False):
     """Whether `size_bytes` counts as held. Without a `reply`, that is being fetched again."""
 
 
-def _measure_rendering(call: Call) -> int:
-    token_bytes = zstandard.frame_content_size(call.token_data) if call.token_data else 0
-    return measure_result(call) + token_bytes
+def _measure_token_data(call: Call) -> int:
+    return zstandard.frame_content_size(call.token_data) if call.token_data else 0
 
 
 def is_large_result(reply: ResultReply) -> bool:
     if isinstance(reply, CallState):
-        return _measure_rendering(reply.call) >= MIN_RENDERED_BYTES
+        return measure_result(reply.call) + _measure_token_data(reply.call) >= MIN_RENDERED_BYTES
     return measure_output(reply) >= MIN_RENDERED_BYTES
 
 
@@ -62,8 +65,7 @@ class LargeResults:
         self._dropped: FairQueue[_Entry] = FairQueue()
         """Both can have entries that are no longer in `entries`."""
         self._held_bytes = 0
-        self._blocked_at: float | None = None
-        self._is_scheduled = False
+        self._task: asyncio.Task[None] | None = None
 
     def add_reply(self, operation: Operation, reply: ResultReply) -> bool:
         """Return false if `reply` is dropped, so that `fetch_again` will follow."""
@@ -75,7 +77,7 @@ class LargeResults:
         self._held_bytes += size_bytes * is_held
         owner = (getattr(operation.request, name, "") for name in ("tenant", "program_id"))
         (self._held if is_held else self._dropped).add_item(next(owner), next(owner), entry)
-        self._schedule_step(0.0)
+        self._start_task()
         return is_held
 
     def is_waiting(self, operation: Operation) -> bool:
@@ -87,40 +89,45 @@ class LargeResults:
         if (entry := self.entries.pop(operation, None)) is not None:
             self._held_bytes -= entry.size_bytes * entry.is_counted
             entry.reply = None
-            self._schedule_step(0.0)
+            self._start_task()
 
     def _has_capacity(self, size_bytes: int) -> bool:
         is_first = not (self._dropped or self._held_bytes)
         return is_first or (not self._dropped and self._held_bytes + size_bytes <= MAX_HELD_BYTES)
 
-    def _schedule_step(self, delay_s: float) -> None:
-        if not self._is_scheduled and (self._held or self._dropped):
-            self._is_scheduled = True
-            asyncio.get_running_loop().call_later(delay_s, self._run_step)
+    def _start_task(self) -> None:
+        if (self._held or self._dropped) and (self._task is None or self._task.done()):
+            self._task = start_background_task(self._deliver_results)
 
-    def _run_step(self) -> None:
-        started_at = now = time.monotonic()
-        try:
-            while self._held and now - started_at < SLICE_S and self._can_render(now):
-                if (reply := (entry := self._held.take_item()).reply) is not None:
-                    self._blocked_at = None
-                    self._deliver_reply(entry.operation, reply)
-                    now = time.monotonic()
-            while self._dropped and self._held_bytes < MAX_HELD_BYTES:
-                if self.entries.get((entry := self._dropped.take_item()).operation) is entry:
-                    entry.is_counted = True
-                    self._held_bytes += entry.size_bytes
-                    self._fetch_again(entry.operation)
-        finally:
-            self._is_scheduled = False
-        if self._held:
-            is_blocked = self._blocked_at is not None
-            self._schedule_step(POLL_INTERVAL_S if is_blocked else PAUSE_RATIO * (now - started_at))
-        else:
-            self._blocked_at = None
+    async def _deliver_results(self) -> None:
+        self._fetch_dropped_results()
+        while self._held:
+            deadline = time.monotonic() + MAX_BLOCKED_S
+            while not self.can_send() and time.monotonic() < deadline and self._held_bytes:
+                await asyncio.sleep(POLL_INTERVAL_S)
+            await self._deliver_slice()
+            self._fetch_dropped_results()
 
-    def _can_render(self, now: float) -> bool:
-        if self.can_send():
-            return True
-        self._blocked_at = self._blocked_at or now
-        return now - self._blocked_at >= MAX_BLOCKED_S
+    async def _deliver_slice(self) -> None:
+        busy_s = 0.0
+        while self._held and busy_s < SLICE_S and (not busy_s or self.can_send()):
+            entry = self._held.take_item()
+            if (
+                type(entry.reply) is CallState
+                and _measure_token_data(call := entry.reply.call) > MAX_INLINE_BYTES
+            ):
+                # `decode_token_data` also accepts plain JSON.
+                with suppress(zstandard.ZstdError):
+                    call.token_data = await asyncio.to_thread(zstandard.decompress, call.token_data)
+            if entry.reply is not None:
+                started_at = time.perf_counter()
+                self._deliver_reply(entry.operation, entry.reply)
+                busy_s += time.perf_counter() - started_at
+        await asyncio.sleep(PAUSE_RATIO * busy_s)
+
+    def _fetch_dropped_results(self) -> None:
+        while self._dropped and self._held_bytes < MAX_HELD_BYTES:
+            if self.entries.get((entry := self._dropped.take_item()).operation) is entry:
+                entry.is_counted = True
+                self._held_bytes += entry.size_bytes
+                self._fetch_again(entry.operation)

@@ -43,6 +43,7 @@ from plas.engine.adapter.slots import QUEUED_DELAY_S, REJECTED_DELAY_S
 from plas.engine.adapter.stream_poller import StreamPoller
 from plas.engine.adapter.subscriber import receive_kv_events
 from plas.engine.adapter.token_count import TokenCounter, describe_output_overflow
+from plas.engine.host.response_gate import MIN_LARGE_BYTES, Permit
 from plas.engine.host.server import EngineHost
 from plas.protocol.engines import (
     CONTEXT_OVERFLOW_PREFIX,
@@ -381,7 +382,8 @@ class Enrolment:
         get_task = weakref.ref(self._tasks[attempt_id])
         get_time, sampling = self._host.clock.get_time, dispatch.sampling
         prefill = find_repeated_prefill(request, self._info)
-        completion = engine.requests.by_attempt[attempt_id].attempt.output.completion
+        output = engine.requests.by_attempt[attempt_id].attempt.output
+        completion = output.completion
         connections: list[Connection] = []
         answered_at = math.inf
 
@@ -407,11 +409,21 @@ class Enrolment:
         salt = self._get_tenant_salt(dispatch)
         headers = {"X-Request-Id": sampling.request_id, "traceparent": sampling.traceparent}
         body = encode_request_pieces(request, self._info, salt)
+        permit = Permit(self._host.response_gate, attempt_id)
         try:
             await self._client.stream_completion(
-                body, deliver_chunk, headers, sampling.is_text_completion, connections.append
+                body,
+                deliver_chunk,
+                headers,
+                sampling.is_text_completion,
+                connections.append,
+                permit,
             )
+            if (tokens := output.tokens) is not None and tokens.size_bytes >= MIN_LARGE_BYTES:
+                self._poller.remove_stream(attempt_id)
+                await permit.run_steps(tokens.encode_in_steps())
         finally:
+            permit.close()
             self._poller.remove_stream(attempt_id)
             # An unstreamed response is delivered in this task, which can have cancelled itself.
             if self._tasks.get(attempt_id) is not get_task():

@@ -6,6 +6,7 @@ The others wait in their servers, under TCP's flow control. See journal/backpres
 import asyncio
 import time
 from collections.abc import Callable, Iterator
+from itertools import islice
 from typing import Protocol
 
 MIN_LARGE_BYTES = 256 << 10
@@ -23,8 +24,8 @@ class Reader(Protocol):
 
 
 class ResponseGate:
-    def __init__(self, is_blocked: Callable[[], bool] = bool) -> None:
-        """While `is_blocked`, no further large response is read."""
+    def __init__(self, is_blocked: Callable[[int], bool] = lambda _attempt_id: False) -> None:
+        """A large response also waits while `is_blocked` returns true for its attempt's ID."""
         self._is_blocked = is_blocked
         self._waiting: dict[Permit, Reader] = {}
         self._open: dict[Permit, int] = {}
@@ -45,8 +46,8 @@ class ResponseGate:
 
     def _open_responses(self) -> None:
         waiting = self._waiting
-        while waiting and len(self._open) < MAX_OPEN_RESPONSE_COUNT and not self._is_blocked():
-            permit = next(iter(waiting))
+        permits = (permit for permit in waiting if not self._is_blocked(permit.attempt_id))
+        for permit in list(islice(permits, MAX_OPEN_RESPONSE_COUNT - len(self._open))):
             self._open[permit] = -MIN_BYTES_PER_CHECK  # It passes its first check.
             waiting.pop(permit).resume_reading()
         if waiting and self._timer is None:
@@ -65,8 +66,9 @@ class ResponseGate:
 class Permit:
     """One response's use of the gate. It must be closed."""
 
-    def __init__(self, gate: ResponseGate) -> None:
+    def __init__(self, gate: ResponseGate, attempt_id: int = 0) -> None:
         self._gate = gate
+        self.attempt_id = attempt_id
         self.received_bytes = 0
         self.is_complete = False
 

@@ -19,6 +19,7 @@ from plas.engine.host.guarded_engine import GuardedEngine
 from plas.engine.host.ledger import LEDGER_INTERVAL_S, Ledger
 from plas.engine.host.poll_timer import Poll, PollTimer, select_slice
 from plas.engine.host.prompt_cache import ProgramPrompts, PromptCache
+from plas.engine.host.response_gate import ResponseGate
 from plas.engine.interface import Engine, ShareableEngine, SuspectableEngine
 from plas.protocol.calls import AnyReply, GetPrompt, Prompt
 from plas.protocol.engines import Dispatch, PromptCounted
@@ -34,6 +35,8 @@ FLUSH_INTERVAL_S = 0.002
 DRAIN_POLL_INTERVAL_S = 0.05
 PROMPT_RETRY_INTERVAL_S = 0.25
 MAX_PROMPT_BYTES_PER_ITERATION = 2 << 20
+MAX_HELD_RESULT_BYTES = 128 << 20
+"""Beyond this, large responses for the shards that accept no results wait in their servers."""
 ASSIGNER_CELL_COUNT = 3
 """Discovered servers are assigned by the first of this many cells whose shard 0 has an owner."""
 
@@ -68,6 +71,7 @@ class EngineHost:
         self.prompts = PromptCache(config.limits.prompt_cache_bytes)
         self.prompt_locks = WeakValueDictionary[ProgramPrompts, asyncio.Lock]()
         self.prompt_budget = WorkBudget(MAX_PROMPT_BYTES_PER_ITERATION)
+        self.response_gate = ResponseGate(self._is_result_blocked)
         self.clock = ModelClock(config.time_scale)
         self._alarm = Alarm(self.clock, self._advance_groups, FLUSH_INTERVAL_S)
         self._polls = PollTimer(self._send_reports)
@@ -265,6 +269,11 @@ class EngineHost:
         hosted.update_attachments(now)
         self._update_groups(now)
         self._schedule_flush()
+
+    def _is_result_blocked(self, attempt_id: int) -> bool:
+        groups = [group for group in self._groups.values() if group.result_window.held_bytes]
+        is_full = sum(group.result_window.held_bytes for group in groups) > MAX_HELD_RESULT_BYTES
+        return is_full and any(attempt_id in group.dispatches for group in groups)
 
     def _list_assigner_cells(self) -> list[int]:
         slot_map = self._links.slot_maps.current
