@@ -105,7 +105,9 @@ class ResizingCluster(Cluster):
                 assert slot_map.locate_program(*split_program_key(key)) == (cell, shard)
         call_count = sum(record.call_count for record in self.store.states.values() if record)
         assert result_count == call_count, "results were lost or left behind"
-        usage = sum_usage([r for shard in self.list_owners() for r in shard._usage.copy_records()])
+        usage = sum_usage(
+            [r for shard in self.list_owners() for r in shard._usage.records.values()]
+        )
         if all(self.store.states.values()):
             results = [c.result for program in self.client.programs for c in program.calls.values()]
             billed_count = sum(result.output_tokens > 0 for result in results)

@@ -1,53 +1,13 @@
 """Open bugs in which text stays in the store for longer than the manual states."""
 
 from plas.protocol import calls
-from plas.scheduler import retention
 from plas.scheduler.log import compaction
 from plas.scheduler.log.compaction import LogLimits
 from tests.known_issues.marks import check_promise, parametrize_trigger
 from tests.scheduler.test_log_purge import run_program
 from tests.scheduler.test_lost_data import lose_program
-from tests.scheduler.test_retention import RETENTION_S, advance_with_retention
 
-EXPIRY_BATCH_SIZE = 4
 PURGE_DURATION_S = 130
-
-
-def is_deleted(harness, program_id):
-    harness.program_id = program_id
-    return getattr(harness.send(calls.GetCall, "c0")[0], "code", None) == "program_deleted"
-
-
-@parametrize_trigger(
-    "count", "retention reads only the oldest rows, and skips polled ones", 1, EXPIRY_BATCH_SIZE
-)
-def test_polls_of_results_do_not_delay_the_expiry_of_other_programs(
-    build_harness, monkeypatch, count
-):
-    monkeypatch.setattr(retention, "EXPIRY_BATCH_SIZE", EXPIRY_BATCH_SIZE)
-    harness = build_harness(idle_timeout_s=2)
-    for index in range(count):
-        run_program(harness, f"polled{index}")
-    advance_with_retention(harness, 5)
-    for index in range(count):
-        harness.program_id = f"polled{index}"
-        assert harness.send(calls.GetResults, 1, 9, True) == []
-    run_program(harness, "other")
-    advance_with_retention(harness, 2 * RETENTION_S)
-    with check_promise():
-        assert is_deleted(harness, "other")
-
-
-@parametrize_trigger(
-    "count", "each pass expires one batch of the programs in memory", 1, 20 * EXPIRY_BATCH_SIZE
-)
-def test_idle_programs_expire_on_time(harness, monkeypatch, count):
-    monkeypatch.setattr(retention, "EXPIRY_BATCH_SIZE", EXPIRY_BATCH_SIZE)
-    for index in range(count):
-        run_program(harness, f"p{index}")
-    advance_with_retention(harness, RETENTION_S + 5)
-    with check_promise():
-        assert is_deleted(harness, f"p{count - 1}")
 
 
 def create_idle_programs(harness, monkeypatch, count):

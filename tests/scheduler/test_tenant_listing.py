@@ -6,6 +6,7 @@ from plas.protocol import calls
 from plas.protocol.moves import ListPrograms
 from plas.protocol.routing import build_program_key
 from plas.protocol.slots import CellEntry, build_initial_map
+from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.resize import exports
 from tests.scheduler.guarded_shard import fail_over_with_map
 from tests.scheduler.shard_harness import GATEWAY_PEER
@@ -53,3 +54,15 @@ def test_pass_finds_a_later_program_among_the_skipped_tombstones(harness):
     store_program(harness, "p1a", calls.FinishProgram)
     for _ in range(2):
         assert list_keys(harness, 10) == [build_program_key("t", id_) for id_ in ("p1a", "z")]
+
+
+def test_resize_filters_the_live_programs_over_several_commits(harness, monkeypatch):
+    monkeypatch.setattr(exports, "FILTERED_KEYS_PER_COMMIT", 2)
+    for harness.program_id in "abcde":
+        harness.submit("c0")
+    checked_keys = []
+    monkeypatch.setattr(SlotGuard, "owns_slot", lambda _, key: checked_keys.append(key))
+    harness.shard.handle_resize_request(GATEWAY_PEER, ListPrograms(-1, 0, 0, None), harness.now)
+    assert len(checked_keys) == 2
+    harness.commit()
+    assert harness.replies[-1][-1].keys == [build_program_key("t", id_) for id_ in "abcde"]

@@ -7,7 +7,14 @@ import pytest
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch, Progress
 from plas.protocol.frames import ReportFrame
-from plas.protocol.usage import MergeUsage, TenantUsage, UsageRecord, sum_usage
+from plas.protocol.usage import (
+    FIRST_USAGE_CURSOR,
+    GetUsageHistory,
+    MergeUsage,
+    TenantUsage,
+    UsageRecord,
+    sum_usage,
+)
 from tests.scheduler.shard_harness import build_finished
 from tests.scheduler.test_log import SMALL_LIMITS
 
@@ -87,3 +94,29 @@ def test_cancelled_stream_is_billed_by_the_servers_count_of_its_prompt(build_har
     harness.send(calls.CancelCall, "c0")
     [record] = harness.get_usage_records()
     assert (record.usage.prompt_tokens, harness.get_call("c0").prompt_tokens) == (630, 630)
+
+
+def test_pages_cover_all_records_through_a_takeover(harness, monkeypatch):
+    monkeypatch.setattr("plas.scheduler.state.usage.PAGE_LENGTH", 2)
+    records = [UsageRecord(7, f"t{index}", TenantUsage(index), "m") for index in range(7)]
+    for _ in range(2):
+        harness.get_usage_records(MergeUsage, records)
+    request, paged = GetUsageHistory(0, 0, cursor=FIRST_USAGE_CURSOR), []
+    while request.cursor is not None:
+        page = harness.shard._usage.build_reply(request)
+        if not paged:
+            harness.restart()
+        paged, request.cursor = paged + page.records, page.next_cursor
+    assert len(paged) == 9 and sum_usage(paged) == sum_usage(records)
+
+
+def test_call_counts_equal_the_sum_of_all_tenants(harness):
+    records = [UsageRecord(7, f"t{index}", TenantUsage(index), "m") for index in range(3)]
+    for index in range(3):
+        harness.get_usage_records(MergeUsage, records)
+        harness.submit(f"c{index}")
+        harness.host.complete_next()
+        totals = harness.get_usage_records(GetUsageHistory, None, None, True, True)
+        assert sorted(item.usage.call_count for item in totals) == [index + 1, 3]
+        if index == 1:
+            harness.restart()

@@ -34,7 +34,13 @@ from plas.protocol.slots import (
     plan_assignment,
 )
 from plas.protocol.statistics import GetStats, ShardStats
-from plas.protocol.usage import GetUsageHistory, MergeUsage, ShardUsage
+from plas.protocol.usage import (
+    FIRST_USAGE_CURSOR,
+    GetUsageHistory,
+    MergeUsage,
+    ShardUsage,
+    UsageCursor,
+)
 from plas.protocol.wire import ShardRequest
 from plas.runtime.config import ConfigError
 
@@ -254,9 +260,12 @@ class Coordinator:
             heir_cell, heir_shard = slot_map.assignment.get_shard(first_slot)
             closing = ListPrograms(0, shard, slot_map.version, None, ends_resize=True)
             await fleet.fetch(cell, closing)
-            usage = await fleet.fetch(cell, GetUsageHistory(0, shard))
-            assert isinstance(usage, ShardUsage)
-            await fleet.fetch(heir_cell, MergeUsage(0, heir_shard, usage.records))
+            cursor: UsageCursor | None = FIRST_USAGE_CURSOR
+            while cursor is not None:
+                usage = await fleet.fetch(cell, GetUsageHistory(0, shard, cursor=cursor))
+                assert isinstance(usage, ShardUsage)
+                await fleet.fetch(heir_cell, MergeUsage(0, heir_shard, usage.records))
+                cursor = usage.next_cursor
         # A store that skips a resize counts as an old backup.
         await self._spread_map(slot_map, ends_resize=True)
         await self._publish_map(

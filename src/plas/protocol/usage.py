@@ -125,7 +125,7 @@ class GetUsageHistory(GetUsage):
 
 
 class MergeUsage(GetUsage):
-    """Store the totals of a removed shard, and reply with a `ShardUsage` that includes them."""
+    """Store the totals of a removed shard, and reply with a `ShardUsage` that has them."""
 
     records: list[UsageRecord]
 

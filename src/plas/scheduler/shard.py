@@ -23,7 +23,7 @@ from plas.protocol.moves import (
 )
 from plas.protocol.settings import Limits, PolicySettings, TenantSettings
 from plas.protocol.statistics import Counters
-from plas.protocol.usage import GetUsage, MergeUsage, ShardUsage
+from plas.protocol.usage import GetUsage, MergeUsage
 from plas.scheduler.core.admission import Admission
 from plas.scheduler.core.aliases import Aliases
 from plas.scheduler.core.call_index import CallIndex
@@ -133,7 +133,9 @@ class Shard:
         self.retention_clock = clock = RetentionClock(replay, now / time_scale, time_scale)
         self._late_changes = LateChanges(clock, record.missed_uptime_s, time_scale, now)
         self.diversions = Diversions(clock, record.diverted_until_uptime_s)
-        self._usage = UsageTotals(record.usage_origin, replay.usage, commits)
+        self._usage = UsageTotals(
+            record.usage_origin, replay.usage, commits, usage_origin ^ self.epoch
+        )
         self._usage.set_time(now / time_scale)
         for item in record.unreported_attempts:
             self._usage.unreported_attempts[item.attempt.attempt_id] = item
@@ -388,8 +390,7 @@ class Shard:
                 records = [item for item in request.records if item.model in (pool.model, "")]
                 pool.tenant_limits.add_excess_tokens(records, now)
             self._usage.merge(request.records)
-        reply = ShardUsage(request.request_id, self._usage.copy_records(request))
-        self._commits.add_reply(peer, reply)
+        self._commits.add_reply(peer, self._usage.build_reply(request))
 
     def handle_resize_request(self, peer: int, request: ResizeRequest, now: float) -> None:
         assert self._resize is not None
@@ -453,8 +454,8 @@ class Shard:
         self.programs.evict_idle(self.pools.compute_max_live_count(now), now)
 
     def expire_programs(self, retention_s: float) -> None:
-        """Delete some of the programs that have been inactive for `retention_s` of uptime."""
-        self._retention.expire_programs(retention_s, self._ticked_at)
+        """Start to delete the programs that have been inactive for `retention_s` of uptime."""
+        self._retention.expire_programs(retention_s)
 
     def take_lookup(self) -> PendingLookup | None:
         """Return keys for `Store.are_keys_absent`. The driver must call `complete_lookup`."""
@@ -473,11 +474,14 @@ class Shard:
         if len(self._commits.in_flight) - len(queued_batches) < max_in_flight:
             self.pools.schedule(now)
             self.admission_queue.poll(now)
+            if not queued_batches:
+                self._continue_cleanup(now)
             if queued_batches:
                 batch = queued_batches.popleft()
             elif self._log is not None:
                 batch = self._start_commit(self._log, now)
             elif self._commits.needs_commit():
+                self.programs.run_erasures()
                 self._release_messages(self._commits.take_transaction())
         return Ready(batch, self._abandoned.select_messages(self._commits.take_messages(), now))
 
@@ -491,7 +495,14 @@ class Shard:
             assert batch is not None
             self._commits.queued_batches.append(batch)
 
+    def _continue_cleanup(self, now: float) -> None:
+        """Each commit takes one step of what a tick has left."""
+        self._retention.expire_idle_programs(now)
+        if self.programs.has_eviction_backlog:
+            self.programs.evict_idle(self.pools.compute_max_live_count(now), now)
+
     def _start_commit(self, log: LogWriter, now: float) -> Batch | None:
+        self.programs.run_erasures()
         wall_time = now / self._time_scale
         is_due = self._commits.needs_commit() or log.needs_commit(wall_time)
         nodes, resize = (self.lost_hosts, self.peak_node_counts), self._resize

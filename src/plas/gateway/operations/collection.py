@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Hashable, Iterable
+from contextlib import nullcontext
 from typing import Generic, TypeVar, cast
 
 from msgspec.structs import replace
@@ -11,12 +12,14 @@ from plas.gateway.http.exchange import Exchange, HttpError
 from plas.protocol.calls import AnyReply
 from plas.protocol.slots import ShardAddress, list_shards
 from plas.protocol.statistics import GetStats, ShardStats
-from plas.protocol.usage import GetUsage, ShardUsage
+from plas.protocol.usage import FIRST_USAGE_CURSOR, GetUsage, GetUsageHistory, ShardUsage
 
 STATS_TIMEOUT_S = 1.0
 """A failed cell delays the status of the other cells by no more than this."""
 MIN_QUERY_INTERVAL_S = 0.02
 MAX_QUEUED_QUERIES = 256
+USAGE_PAGES_VERSION = 6
+"""The first protocol version in which `GetUsageHistory` can omit the histories."""
 
 StatsByShard = dict[ShardAddress, ShardStats | None]
 UsageByShard = dict[ShardAddress, ShardUsage | None]
@@ -32,10 +35,17 @@ class QueryCoalescer(Generic[KeyT, ResultT]):
     A caller never joins a query that has started, so its result reflects its own earlier requests.
     """
 
-    def __init__(self, run_query: Callable[[KeyT], Awaitable[ResultT]]) -> None:
+    def __init__(
+        self, run_query: Callable[[KeyT], Awaitable[ResultT]], is_serial: bool = False
+    ) -> None:
+        """With `is_serial`, a query also waits for the end of the previous one."""
+        self._lock = asyncio.Lock() if is_serial else nullcontext()
         self._run_query = run_query
         self._queued_queries: dict[KeyT, asyncio.Task[ResultT]] = {}
         self._next_start = 0.0
+
+    def count_queued_queries(self) -> int:
+        return len(self._queued_queries)
 
     async def fetch_result(self, key: KeyT) -> ResultT:
         if key not in self._queued_queries:
@@ -50,8 +60,9 @@ class QueryCoalescer(Generic[KeyT, ResultT]):
         start = max(now, self._next_start)
         self._next_start = start + MIN_QUERY_INTERVAL_S
         await asyncio.sleep(start - now)
-        del self._queued_queries[key]
-        return await self._run_query(key)
+        async with self._lock:
+            del self._queued_queries[key]
+            return await self._run_query(key)
 
 
 def parse_cell(gateway: Gateway, exchange: Exchange, default: int | None = None) -> int | None:
@@ -100,11 +111,20 @@ async def collect_stats(gateway: Gateway, cell: int | None, request: GetStats) -
     return cast(StatsByShard, await query_shards(gateway, requests))
 
 
-async def collect_usage(
+def build_usage_request(
     gateway: Gateway,
-    cell: int | None,
-    timeout_s: float = STATS_TIMEOUT_S,
-    request: GetUsage | None = None,
-) -> UsageByShard:
-    requests = ((shard, request or GetUsage(0, 0)) for shard in list_cell_shards(gateway, cell))
-    return cast(UsageByShard, await query_shards(gateway, requests, timeout_s))
+    tenant: str | None = None,
+    omits_history: bool = True,
+    counts_calls: bool = False,
+) -> GetUsage:
+    """Return the request for a first page. An earlier release replies with all pages."""
+    has_pages = gateway.owners.slot_map.get_fleet_version() >= USAGE_PAGES_VERSION
+    if tenant is None and omits_history and not has_pages:
+        return GetUsage(0, 0)
+    return GetUsageHistory(0, 0, tenant, FIRST_USAGE_CURSOR, omits_history, counts_calls)
+
+
+async def collect_usage(gateway: Gateway, cell: int | None, request: GetUsage) -> UsageByShard:
+    """Return one page of each shard."""
+    requests = ((shard, request) for shard in list_cell_shards(gateway, cell))
+    return cast(UsageByShard, await query_shards(gateway, requests))

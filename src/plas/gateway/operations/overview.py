@@ -7,7 +7,12 @@ import msgspec
 
 from plas.gateway.context import Gateway
 from plas.gateway.operations.cluster_status import build_cluster_status
-from plas.gateway.operations.collection import UsageByShard, collect_usage, list_cell_shards
+from plas.gateway.operations.collection import (
+    UsageByShard,
+    build_usage_request,
+    collect_usage,
+    list_cell_shards,
+)
 from plas.gateway.operations.history import HISTORY_S, FleetHistory
 from plas.gateway.operations.programs import summarize_programs
 from plas.gateway.operations.scopes import (
@@ -91,7 +96,11 @@ class OverviewBuilder:
         ]
         stats_by_shard, usage = await asyncio.gather(
             history.fetch_stats(requests),
-            collect_usage(gateway, scope.number if scope.kind == "cell" else None),
+            collect_usage(
+                gateway,
+                scope.number if scope.kind == "cell" else None,
+                build_usage_request(gateway, counts_calls=True),
+            ),
         )
         slot_map, now = gateway.owners.slot_map, time.time()
         fleet_shards = observe_shards(slot_map, stats_by_shard)

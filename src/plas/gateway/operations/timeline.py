@@ -8,7 +8,7 @@ from typing import Any
 from plas.gateway.authentication import DEFAULT_TENANT
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import HttpError
-from plas.gateway.operations.collection import collect_stats, collect_usage
+from plas.gateway.operations.collection import build_usage_request, collect_stats, collect_usage
 from plas.protocol.calls import Call, GetProgram, GetResults, ProgramState, Results, Timing
 from plas.protocol.statistics import GetStats
 
@@ -83,7 +83,7 @@ async def _list_known_tenants(gateway: Gateway) -> list[str]:
     """Return the active tenants, then those with usage, then the configured ones."""
     stats, usage = await asyncio.gather(
         collect_stats(gateway, None, GetStats(0, 0, include_activity=True)),
-        collect_usage(gateway, None),
+        collect_usage(gateway, None, build_usage_request(gateway)),
     )
     activities = [reply.activity for reply in stats.values() if reply and reply.activity]
     names = (name for item in activities for name in (*item.tenants, *item.rejected_tenants))

@@ -5,21 +5,28 @@ import time
 from collections import defaultdict
 from collections.abc import Iterable
 from datetime import date, timedelta
-from typing import Any
+from typing import Any, cast
 from urllib.parse import parse_qsl
 
 import msgspec
+from msgspec.structs import replace
 
 from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import is_valid_id
-from plas.gateway.operations.collection import QueryCoalescer, collect_usage
+from plas.gateway.operations.collection import (
+    QueryCoalescer,
+    build_usage_request,
+    list_cell_shards,
+    query_shards,
+)
+from plas.protocol.slots import ShardAddress
 from plas.protocol.usage import (
     DAY_S,
     REPORTED_DAY_COUNT,
     GetUsage,
-    GetUsageHistory,
+    ShardUsage,
     TenantUsage,
     UsageRecord,
     add_totals,
@@ -27,6 +34,8 @@ from plas.protocol.usage import (
 )
 
 USAGE_TIMEOUT_S = 10.0
+MAX_QUEUED_TENANTS = 32
+"""Further tenants share one query for the totals of all."""
 FILTER_NAMES = ("tenant", "model", "start_date", "end_date")
 EPOCH = date(1970, 1, 1)
 
@@ -70,7 +79,8 @@ class UsageResponse(msgspec.Struct):
 class UsageApi:
     def __init__(self, gateway: Gateway) -> None:
         self._gateway = gateway
-        self._queries = QueryCoalescer(self._collect_records)
+        self._tenant_queries = QueryCoalescer(self._collect_records)
+        self._fleet_queries = QueryCoalescer(self._collect_records, is_serial=True)
 
     async def get_usage(self, exchange: Exchange) -> None:
         """Answer with exact totals or with 503, because a partial sum would be billed."""
@@ -79,37 +89,53 @@ class UsageApi:
         if filters.get("tenant", caller) != caller:
             self._gateway.authenticator.check_operator(exchange)
         tenant, days = filters.get("tenant", None if is_operator else caller), _parse_days(filters)
-        records = await self._queries.fetch_result(
-            (False, None) if days is None else (True, tenant)
-        )
+        has_queue = self._tenant_queries.count_queued_queries() >= MAX_QUEUED_TENANTS
+        if tenant is None or (has_queue and days is None):
+            records = await self._fleet_queries.fetch_result((days is not None, None))
+        else:
+            records = await self._tenant_queries.fetch_result((days is not None, tenant))
         if records is None:
             message = f"a shard did not report its usage within {USAGE_TIMEOUT_S:g} s"
             raise HttpError(503, "shards_unavailable", message, retry_after_s=1.0)
         bodies = []
         for name in sorted(records) if tenant is None else [tenant]:
-            bodies.append(
-                _build_tenant_body(name, records.get(name, []), filters.get("model"), days)
-            )
+            body = _build_tenant_body(name, records.get(name, []), filters.get("model"), days)
+            bodies.append(msgspec.Raw(msgspec.json.encode(body)))
             await asyncio.sleep(0)  # The days of all tenants would delay the gateway's calls.
-        exchange.respond(200, msgspec.json.encode(UsageResponse(bodies)))
+        exchange.respond(200, msgspec.json.encode({"tenants": bodies}))
 
     async def _collect_records(
         self, key: tuple[bool, str | None]
     ) -> dict[str, list[UsageRecord]] | None:
         """Return them by tenant, or None if a shard does not answer. A resize repeats the query."""
         needs_history, tenant = key
-        request = GetUsageHistory(0, 0, tenant) if needs_history else GetUsage(0, 0)
+        gateway = self._gateway
+        request = build_usage_request(gateway, tenant, omits_history=not needs_history)
         while True:
-            cells = self._gateway.owners.slot_map.cells
-            replies = (await collect_usage(self._gateway, None, USAGE_TIMEOUT_S, request)).values()
-            if cells == self._gateway.owners.slot_map.cells:
-                break
-        if None in replies:
-            return None
-        records: dict[str, list[UsageRecord]] = {}
-        for record in (record for reply in replies if reply for record in reply.records):
-            records.setdefault(record.tenant, []).append(record)
-        return records
+            cells, records = (
+                gateway.owners.slot_map.cells,
+                defaultdict[str, list[UsageRecord]](list),
+            )
+            shards = list_cell_shards(gateway, None)
+            have_answered = await asyncio.gather(
+                *(self._read_pages(shard, request, records) for shard in shards)
+            )
+            if cells == gateway.owners.slot_map.cells:
+                return records if all(have_answered) else None
+
+    async def _read_pages(
+        self, shard: ShardAddress, request: GetUsage, records: defaultdict[str, list[UsageRecord]]
+    ) -> bool:
+        """Add the shard's records to `records`. Return false if it does not answer."""
+        while True:
+            replies = await query_shards(self._gateway, [(shard, request)], USAGE_TIMEOUT_S)
+            if (page := cast(ShardUsage | None, replies[shard])) is None:
+                return False
+            for record in page.records:
+                records[record.tenant].append(record)
+            if page.next_cursor is None:
+                return True
+            request = replace(request, cursor=page.next_cursor)
 
 
 def _parse_filters(query: str) -> dict[str, str]:

@@ -353,7 +353,7 @@ class Lifecycle:
         self._waiters.send_result(call, result)
         if needs_erasure(program, record.index):
             is_deleted = record.index in program.record.deleted_indexes
-            self._programs.erase_deleted_calls(program, is_deleted)
+            self._programs.request_erasure(program, is_deleted)
         unblocked = []
         for dependent in call.dependents or ():
             _inherit_failure(dependent, record.call_id, status)

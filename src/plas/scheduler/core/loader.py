@@ -39,6 +39,8 @@ from plas.store.interface import (
 )
 
 MAX_LOOKUPS_PER_READ = 256
+MAX_REQUESTS_PER_EVENT = 256
+"""The reads of one commit serve this many requests. The others read their programs again."""
 
 _LOADABLE_STATUSES = (ProgramStatus.DORMANT, *TOMBSTONE_STATUSES)
 _DELETION_TYPES = (DeleteProgram, DeleteCall)
@@ -84,6 +86,9 @@ class ProgramLoader:
         self._serve_request = serve_request
         self._undo_move = undo_move
         self._client_connections = ClientConnections()
+        self._event = 0, 0.0
+        """The commit number and the time for which `_served_count` holds."""
+        self._served_count = 0
         self._indexed_keys: dict[tuple[int, int], str] = {}
         """By peer and request ID, the key in `loading` to which the call index sent a request."""
 
@@ -177,8 +182,12 @@ class ProgramLoader:
         requests = self.loading.pop(key)
         if not self._programs.find(key) and self._commits.has_uncommitted_change(key):
             self._start_load(key, requests)  # The program has left memory after the read.
-        else:
-            self._serve_requests(key, requests, read_keys, result, now)
+            return
+        if self._event != (event := (self._commits.completed_number, now)):
+            self._event, self._served_count = event, 0
+        max_count = MAX_REQUESTS_PER_EVENT - self._served_count
+        self._served_count += min(len(requests), max_count)
+        self._serve_requests(key, requests, read_keys, result, now, max_count)
 
     def _fail_load(self, key: str, now: float) -> None:
         for peer, request, call_keys in self.loading.pop(key):
@@ -197,6 +206,7 @@ class ProgramLoader:
         read_keys: set[bytes],
         result: ReadResult,
         now: float,
+        max_count: int = 1,
     ) -> None:
         """`result` has the current row of `key`, and the index entries for `read_keys`."""
         program, entries = self._programs.find(key), decode_entries(result, key)
@@ -205,7 +215,8 @@ class ProgramLoader:
             stored = StoredProgram(key, *LOST_ROW)
         is_present = program is not None or stored is not None
         for position, (peer, request, call_keys) in enumerate(requests):
-            if not read_keys.issuperset(call_keys):
+            is_over_limit = position >= max_count and type(request) is not Unsubscribe
+            if is_over_limit or not read_keys.issuperset(call_keys):
                 self._start_load(key, requests[position:])
                 break
             if type(request) is Unsubscribe:

@@ -40,6 +40,7 @@ MEAN_IDLE_HISTORY_BYTES = 64 << 10
 MIN_IDLE_SHARE = 1 / 8
 """Idle programs keep this share of that capacity, which programs with open calls can exceed. An
 eviction drops the aliases by which a stock client's next call finds its program."""
+MAX_EVICTIONS_PER_STEP = 256
 
 decode_snapshot = msgspec.msgpack.Decoder(ProgramSnapshot).decode
 
@@ -131,6 +132,10 @@ class Programs:
         self.dormant = DormantCache()
         self._deferred_retirements: dict[Program, None] = {}
         """Programs that have ended, and stay live for a retry or until a commit has capacity."""
+        self.has_eviction_backlog = False
+        """Whether `evict_idle` has stopped at `MAX_EVICTIONS_PER_STEP`."""
+        self._erasures: dict[Program, bool] = {}
+        """Those of the open transaction, each with its `is_deletion`."""
         self._idle_timeout_s = idle_timeout_s
         self._log = log
         self._retention_clock = retention_clock
@@ -199,6 +204,8 @@ class Programs:
         """Once `program` has no open call or attempt, mark it idle, or dormant if it has ended."""
         if program.open_calls or program.attempts:
             return
+        if self._erasures:
+            self._run_erasure(program)
         if program.is_live and program.key not in self.idle:
             self.idle[program.key] = program
             self.idle_bytes += program.history_bytes
@@ -226,7 +233,7 @@ class Programs:
         Batch programs go first while they are the majority, so that a flood of one-call programs
         does not cost pausing interactive ones their cached contexts.
         """
-        skipped = []
+        skipped, evicted_count, self.has_eviction_backlog = [], 0, False
         for _ in range(len(self.idle)):
             source = self.idle
             if now - next(iter(source.values())).last_active_at < self._idle_timeout_s:
@@ -242,9 +249,11 @@ class Programs:
             if program.abandonments:  # Only a live program logs a claim.
                 skipped.append((source, program.key))
                 source.move_to_end(program.key)
-            elif self._prepare_eviction(program):
+            elif evicted_count < MAX_EVICTIONS_PER_STEP and self._prepare_eviction(program):
                 self._make_dormant(program, now)
+                evicted_count += 1
             else:
+                self.has_eviction_backlog = evicted_count == MAX_EVICTIONS_PER_STEP
                 break
         for source, key in reversed(skipped):
             source.move_to_end(key, last=False)
@@ -252,6 +261,7 @@ class Programs:
     def prepare_export(self, program: Program) -> bool:
         """Return whether the next commit can make `program` dormant with all text that it needs."""
         assert self._log is not None
+        self._run_erasure(program)
         return not program.is_live or self._log.prepare_eviction(program)
 
     def forget_if_unused(self, program: Program) -> None:
@@ -277,6 +287,19 @@ class Programs:
             self._pools.by_model[program.get_member().model].statistics.record_program_end(program)
             self.call_index.add_calls(program, list_idle_digests(program))
         self.unload(program, now)
+
+    def request_erasure(self, program: Program, is_deletion: bool) -> None:
+        """An erasure scans the whole history, so the calls that end in one commit share it."""
+        self._erasures[program] = is_deletion or self._erasures.get(program, False)
+
+    def run_erasures(self) -> None:
+        """Call this before the transaction is taken."""
+        for program in list(self._erasures):
+            self._run_erasure(program)
+
+    def _run_erasure(self, program: Program) -> None:
+        if (is_deletion := self._erasures.pop(program, None)) is not None:
+            self.erase_deleted_calls(program, is_deletion)
 
     def erase_deleted_calls(self, program: Program, is_deletion: bool = True) -> None:
         """The caller marks `program` as changed."""

@@ -52,6 +52,7 @@ PAGE_BYTES = 4 << 20
 PAGE_CALL_COUNT = 1000
 """One commit reads or writes all rows of a page, and the later commits wait for it."""
 LISTED_KEY_COUNT = 2000
+FILTERED_KEYS_PER_COMMIT = 5000
 
 
 def reply_not_ready(commits: CommitQueue, peer: int, request_id: int, _now: float) -> None:
@@ -111,12 +112,21 @@ class Exporter:
             tombstones = self._commits.tombstone_ranges.setdefault(request.tenant, tombstones)
         after_key = max(request.after_key or "", tombstones.last_key)
 
-        def send_keys(keys: list[str], last_key: str | None) -> None:
+        selected: list[str] = []
+        on_loss = partial(reply_not_ready, self._commits, peer, request.request_id)
+
+        def send_keys(keys: list[str], last_key: str | None, start: int = 0) -> None:
+            end = len(keys) if prefix else start + FILTERED_KEYS_PER_COMMIT
             if prefix:
-                keys = [key for key in keys if key.startswith(prefix)]
+                selected.extend(key for key in keys if key.startswith(prefix))
             else:
-                keys = [key for key in keys if not self._guard.owns_slot(key)]
-            self._commits.add_reply(peer, ProgramKeys(request.request_id, keys, last_key))
+                selected.extend(key for key in keys[start:end] if not self._guard.owns_slot(key))
+            if end >= len(keys):
+                self._commits.add_reply(peer, ProgramKeys(request.request_id, selected, last_key))
+                return
+            # Its result is ignored: the read only makes the next commit continue the work.
+            read, resume = ReadProgramKeys("", 1), lambda *_: send_keys(keys, last_key, end)
+            self._commits.reads.add(PendingRead("", "", read, resume, on_loss=on_loss))
 
         def send_stored_keys(result: ReadResult, _now: float) -> None:
             rows = [row for row in result.programs if row.key.startswith(prefix)]
@@ -132,7 +142,6 @@ class Exporter:
             send_keys([*self._programs.by_key, *rejected_keys], prefix)
         else:
             read = ReadProgramKeys(after_key, LISTED_KEY_COUNT)
-            on_loss = partial(reply_not_ready, self._commits, peer, request.request_id)
             self._commits.reads.add(PendingRead("", "", read, send_stored_keys, on_loss=on_loss))
 
     def export_program(self, peer: int, request: ExportProgram, now: float) -> None:

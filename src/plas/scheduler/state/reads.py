@@ -10,7 +10,7 @@ from plas.protocol.fair_queue import FairQueue
 from plas.scheduler.state.lost_data import needs_lost_value
 from plas.store.interface import MAX_READ_BYTES, Read, ReadResult
 
-MIN_READ_BYTES = 4096
+MIN_READ_BYTES = 16 << 10
 """Each read counts as at least this size, which limits the number of reads in a commit."""
 MAX_PENDING_READS = 200_000
 

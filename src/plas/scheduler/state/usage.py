@@ -1,5 +1,6 @@
 """A shard's durable totals per tenant. The commit that settles work also logs its totals."""
 
+from collections import Counter, defaultdict
 from collections.abc import Container
 from copy import copy
 
@@ -11,12 +12,19 @@ from plas.protocol.usage import (
     DAY_S,
     GetUsage,
     GetUsageHistory,
+    MergeUsage,
+    ShardUsage,
     TenantUsage,
+    UsageCursor,
     UsageRecord,
     select_latest,
 )
 from plas.scheduler.state.commits import CommitQueue
 from plas.scheduler.state.records import UnreportedAttempt
+
+PAGE_LENGTH = 2000
+"""In records. Each `HISTORY_BYTES_PER_RECORD` of a history count as another one."""
+HISTORY_BYTES_PER_RECORD = 256
 
 UsageKey = tuple[int, str]
 """The `origin` and `tenant` of a `UsageRecord`."""
@@ -31,8 +39,13 @@ def compute_charge_us(report: Finished, ceiling_us: int) -> int:
 
 class UsageTotals:
     def __init__(
-        self, last_origin: int, records: dict[UsageKey, UsageRecord], commits: CommitQueue
+        self,
+        last_origin: int,
+        records: dict[UsageKey, UsageRecord],
+        commits: CommitQueue,
+        owner_id: int = 0,
     ) -> None:
+        """`owner_id` is that of a `UsageCursor`."""
         self.last_origin = last_origin
         """The shard's models have consecutive origins up to this one."""
         self.records = records
@@ -42,6 +55,15 @@ class UsageTotals:
         """The current `UsageRecord.day`."""
         self._pools: dict[int, PoolUsage] = {}
         self._commits = commits
+        self._owner_id = owner_id
+        self.call_counts = Counter[int]()
+        """By origin."""
+        self._ordered_records: list[UsageRecord] = []
+        self._by_tenant: defaultdict[str, list[UsageRecord]] = defaultdict(list)
+        self._first_records: dict[int, UsageRecord] = {}
+        """By origin, whose records all have one model."""
+        for record in records.values():
+            self._index_record(record)
 
     def set_time(self, unix_time_s: float) -> None:
         self.day = int(unix_time_s // DAY_S)
@@ -82,20 +104,54 @@ class UsageTotals:
             key = record.origin, record.tenant
             stored = self.mark_changed(key, record.model)
             latest = select_latest(stored, record)
+            self.call_counts[record.origin] += latest.usage.call_count - stored.usage.call_count
             stored.usage, stored.day, stored.history = latest.usage, latest.day, latest.history
             stored.model = record.model
             self._commits.transaction.usage_history_keys.add(key)
 
-    def copy_records(self, request: GetUsage | None = None) -> list[UsageRecord]:
+    def build_reply(self, request: GetUsage) -> ShardUsage:
         """Return the current totals, which later and uncommitted work does not change."""
-        records = self.records.values()
-        if not isinstance(request, GetUsageHistory):
-            return [replace(record, usage=copy(record.usage), history=b"") for record in records]
-        return [
-            replace(record, usage=copy(record.usage))
-            for record in records
-            if request.tenant in (None, record.tenant)
+        reply = ShardUsage(request.request_id, [])
+        if isinstance(request, MergeUsage):
+            records = [self.records[item.origin, item.tenant] for item in request.records]
+        elif not isinstance(request, GetUsageHistory):
+            records = self._ordered_records
+        elif request.counts_calls:
+            records = [
+                UsageRecord(origin, "", TenantUsage(self.call_counts[origin]), record.model)
+                for origin, record in self._first_records.items()
+            ]
+        elif request.tenant is not None:
+            records = self._by_tenant.get(request.tenant, [])
+        else:
+            records, reply.next_cursor = self._select_page(request)
+        has_history = isinstance(request, GetUsageHistory) and not request.omits_history
+        reply.records = [
+            replace(item, usage=copy(item.usage), history=item.history if has_history else b"")
+            for item in records
         ]
+        return reply
+
+    def _select_page(
+        self, request: GetUsageHistory
+    ) -> tuple[list[UsageRecord], UsageCursor | None]:
+        records = self._ordered_records
+        if request.cursor is None:
+            return records, None
+        owner_id, index = request.cursor
+        start = end = index if owner_id == self._owner_id else 0
+        length = 0
+        while end < len(records) and length < PAGE_LENGTH:
+            history_bytes = 0 if request.omits_history else len(records[end].history)
+            length += 1 + history_bytes // HISTORY_BYTES_PER_RECORD
+            end += 1
+        return records[start:end], (self._owner_id, end) if end < len(records) else None
+
+    def _index_record(self, record: UsageRecord) -> None:
+        self._ordered_records.append(record)
+        self._by_tenant[record.tenant].append(record)
+        self._first_records.setdefault(record.origin, record)
+        self.call_counts[record.origin] += record.usage.call_count
 
     def start_day(self, record: UsageRecord) -> None:
         record.start_day(self.day)
@@ -106,6 +162,7 @@ class UsageTotals:
         record = self.records.get(key)
         if record is None:
             record = self.records[key] = UsageRecord(*key, TenantUsage(), model)
+            self._index_record(record)
         self._commits.transaction.usage[key] = record
         return record
 
@@ -130,6 +187,7 @@ class PoolUsage:
         if result.status == "completed" or result.output_tokens:
             usage = self._prepare_totals(tenant)
             usage.call_count += 1
+            self.totals.call_counts[self.origin] += 1
             usage.prompt_tokens += result.prompt_tokens
             usage.cached_tokens += result.cached_tokens
             usage.output_tokens += result.output_tokens
