@@ -101,7 +101,7 @@ async def test_new_link_ignores_files_that_a_reload_has_rejected(tmp_path):
     tls, _, peer = create_node(path := tmp_path / "node.pem", ec.generate_private_key(CURVE))
     reload_node, accepted = install_reload_handler(tls), path.read_bytes()
     path.write_text("invalid")
-    reload_node()
+    await reload_node()
     credentials = build_credentials(ClusterConfig([CellSettings()], tls=tls), 0)
     assert await can_connect(credentials, peer)
     assert await can_connect(credentials, credentials)
@@ -127,9 +127,9 @@ async def test_reload_ends_the_trust_in_a_removed_authority(tmp_path, adds_autho
     if adds_authority_first:
         marker = b"-----BEGIN CERTIFICATE"
         path.write_bytes(new_path.read_bytes() + marker + path.read_bytes().partition(marker)[2])
-        reload_node()
+        await reload_node()
     new_path.replace(path)
-    reload_node()
+    await reload_node()
     if not adds_authority_first:
         await wait_until(lambda: len(credentials.client_contexts) == 1)
     assert len(credentials.client_contexts) == 1
@@ -153,7 +153,7 @@ async def test_replaced_authority_is_trusted_only_while_a_peer_needs_it(
         assert await can_reach(credentials, address)
         for _ in range(2):
             write_self_signed_certificate(path, ec.generate_private_key(CURVE))
-            reload_node()
+            await reload_node()
             probe.reset_mock()
             await wait_until(lambda: probe.call_count > 20)
             assert await can_reach(credentials, address)

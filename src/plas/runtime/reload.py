@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 
+from plas.protocol.failures import contain_errors
 from plas.runtime.config import ClusterConfig, ConfigError, TlsSettings
 from plas.runtime.file_watcher import POLL_INTERVAL_S, FileWatcher
 from plas.runtime.security import (
@@ -126,6 +127,8 @@ def start_reloading(
     verified_hosts = [h for h in hosts if config.tls and is_certificate_valid(config.tls, h)]
     loop = asyncio.get_running_loop()
     expiry_task: asyncio.Task[None] | None = None
+    reloads: set[asyncio.Task[None]] = set()
+    lock = asyncio.Lock()
     watcher = FileWatcher(config_path)
     watcher.add_tls_files(config.tls)
 
@@ -142,12 +145,35 @@ def start_reloading(
         if path := os.environ.get(STATUS_FILE_VARIABLE):
             write_reload_status(Path(path), started_at, error)
 
-    def reload_config(is_requested: bool = True, is_forced: bool = True) -> None:
-        nonlocal config
-        started_at = time.monotonic()
-        watcher.accept_contents()
+    def read_config() -> ClusterConfig | ConfigError:
         try:
-            reloaded, message = merge_reloaded_config(config, load_config())
+            return load_config()
+        except ConfigError as error:
+            return error
+
+    async def reload_config(is_requested: bool) -> None:
+        """A thread parses the file, which takes 10 ms per 1,000 API keys."""
+        async with lock:
+            started_at = time.monotonic()
+            watcher.accept_contents()
+            with contain_errors("task", "a reload of the configuration"):
+                result = await asyncio.to_thread(read_config)
+                report_status(started_at, apply_result(result, is_requested, is_forced=True))
+
+    def start_reload(is_requested: bool = True) -> asyncio.Task[None]:
+        reloads.add(task := asyncio.create_task(reload_config(is_requested)))
+        task.add_done_callback(reloads.discard)
+        return task
+
+    def apply_result(
+        result: ClusterConfig | ConfigError, is_requested: bool, is_forced: bool
+    ) -> str | None:
+        """Return the error, if any."""
+        nonlocal config
+        try:
+            if isinstance(result, ConfigError):
+                raise result
+            reloaded, message = merge_reloaded_config(config, result)
             if message:
                 logger.warning("%s", message)
             if not is_requested:
@@ -161,17 +187,19 @@ def start_reloading(
         except ConfigError as error:
             message = str(error)
             logger.error("keeping the previous configuration: %s", error)
-        report_status(started_at, message)
+        return message
 
     def poll_files() -> None:
         loop.call_later(compute_aligned_delay_s(POLL_INTERVAL_S), poll_files)
         if watcher.poll_change():
-            reload_config(is_requested=False)
+            start_reload(is_requested=False)
 
-    loop.add_signal_handler(signal.SIGHUP, reload_config)
+    loop.add_signal_handler(signal.SIGHUP, start_reload)
     report_status(0.0, None)  # Without a status, the supervisor relies on the following read.
     # SIGHUP was ignored while the process started. A start confirms the file, as SIGHUP does.
-    reload_config(is_forced=False)
+    started_at = time.monotonic()
+    watcher.accept_contents()
+    report_status(started_at, apply_result(read_config(), is_requested=True, is_forced=False))
     # A supervisor watches the files itself, and validates them before it sends SIGHUP.
     if config.watch_files and STATUS_FILE_VARIABLE not in os.environ:
         loop.call_later(POLL_INTERVAL_S, poll_files)
