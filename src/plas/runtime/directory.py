@@ -30,6 +30,7 @@ from plas.protocol.wire import (
 )
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.security import build_credentials
+from plas.runtime.timers import sleep_aligned
 
 # Counted in ticks, so that a pause of this process does not look like a failure of the peer.
 MAX_SILENT_TICKS = 16
@@ -230,12 +231,9 @@ class Directory:
 
     async def _check_connections(self) -> None:
         """Send the pings that are due, and close the connections that have not answered theirs."""
-        loop = asyncio.get_running_loop()
         while True:
             tick_count = self._count_ticks_per_check()
-            interval_s = tick_count * HEARTBEAT_INTERVAL_S
-            # All directories of a process wake together, at the multiples of `interval_s`.
-            await asyncio.sleep(1.5 * interval_s - (loop.time() + interval_s / 2) % interval_s)
+            await sleep_aligned(tick_count * HEARTBEAT_INTERVAL_S)
             previous_at, self._checked_at = self._checked_at, time.monotonic()
             if self._checked_at - previous_at > PAUSE_S:
                 self._resumed_at = self._checked_at
@@ -251,7 +249,9 @@ class Directory:
                     else:  # A retransmitted request could follow its own resend.
                         connection.reset()
                 elif is_due or connection.silent_ticks:
-                    connection.send_urgent(self._build_ping(connection))
+                    # An ordinary message shares the frame of a host's heartbeats.
+                    send = connection.send_urgent if connection.has_backlog() else connection.send
+                    send(self._build_ping(connection))
                     connection.silent_ticks += tick_count
 
     def _list_addresses(self) -> set[str]:

@@ -12,6 +12,8 @@ from plas.engine.adapter.kv_events import KvEvent, KvEventBatch
 
 POLL_INTERVAL_S = 0.25
 """vLLM publishes once per step. Reading several batches at a time saves a wakeup for each."""
+MAX_EMPTY_POLL_COUNT = 4
+"""After so many, the subscriber waits for a message, which costs more than a poll."""
 MAX_BATCHES_PER_POLL = 1000
 MAX_BATCH_BYTES = 1 << 26
 POLLIN = int(zmq.POLLIN)
@@ -56,10 +58,11 @@ async def _read_events(endpoint: str, deliver: Callable[[list[KvEvent] | None], 
         socket.setsockopt(zmq.MAXMSGSIZE, MAX_BATCH_BYTES)
         socket.setsockopt(zmq.SUBSCRIBE, b"")
         socket.connect(endpoint)
-        expected_number = 0
+        expected_number = empty_poll_count = 0
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
-            await _wait_for_message(socket)
+            if empty_poll_count >= MAX_EMPTY_POLL_COUNT:
+                await _wait_for_message(socket)
             events: list[KvEvent] = []
             try:
                 for _ in range(MAX_BATCHES_PER_POLL):
@@ -80,5 +83,6 @@ async def _read_events(endpoint: str, deliver: Callable[[list[KvEvent] | None], 
                 )
                 deliver(None)
                 return
+            empty_poll_count = 0 if events else empty_poll_count + 1
             if events:
                 deliver(events)

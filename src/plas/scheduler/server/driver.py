@@ -11,14 +11,17 @@ from typing import TypeVar
 from plas.policy.interface import PolicyFactory
 from plas.protocol import rpc
 from plas.protocol.failures import contain_errors
+from plas.protocol.frames import ReportFrame
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.wire import (
     Announcement,
     PeerRole,
+    Ping,
     ToScheduler,
 )
 from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
+from plas.runtime.timers import compute_aligned_delay_s
 from plas.scheduler.core.lookups import PendingLookup
 from plas.scheduler.core.slot_guard import SlotGuard
 from plas.scheduler.log.replay import Replay
@@ -63,6 +66,10 @@ PROBE_VERSION = 6
 T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
+
+
+def _is_heartbeat(message: ToScheduler) -> bool:
+    return type(message) is Ping or (type(message) is ReportFrame and not message.reports)
 
 
 def _complete_lookup(
@@ -270,8 +277,11 @@ class SchedulerServer:
     def receive_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> None:
         """Queue `messages` until the next commit, because a large batch keeps CPU caches warm."""
         self._message_count += len(messages)
-        self._has_events.set()
         is_early = self._messages.queue_messages(connection, messages)
+        if not self._has_events.is_set() and all(map(_is_heartbeat, messages)):
+            self._messages.handle_early_messages(connection)  # The next tick sends any output.
+            return
+        self._has_events.set()
         if self._first_calls.inspect_messages(messages):
             self._messages.handle_inbox(MAX_REQUESTS_PER_COMMIT)
             self.update_shards(self._first_calls.continue_admission)
@@ -298,7 +308,8 @@ class SchedulerServer:
     async def run_ticks(self) -> None:
         for tick in count():
             initial_message_count, initial_cpu_s = self._message_count, time.thread_time()
-            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            delay_s = compute_aligned_delay_s(HEARTBEAT_INTERVAL_S)
+            await asyncio.sleep(delay_s)
             self.failures.expire_suspects()
             self._tick_shards(expires_programs=tick % EXPIRY_INTERVAL_TICKS == 0)
             self._peers.update_silent_peers(HEARTBEAT_INTERVAL_S)
@@ -306,10 +317,10 @@ class SchedulerServer:
             self._messages.min_preview_count = MIN_PREVIEWS_PER_GATEWAY * gateway_count
             pools = (pool for shard in self.shards.values() for pool in shard.pools)
             has_servers = any(pool.engines.has_servers() for pool in pools)
-            utilization = (time.thread_time() - initial_cpu_s) / HEARTBEAT_INTERVAL_S
+            utilization = (time.thread_time() - initial_cpu_s) / delay_s
             self._cycles_per_commit = 2 if utilization > BUSY_UTILIZATION else 1
             self._commit_interval_s = choose_commit_interval_s(
-                (self._message_count - initial_message_count) / HEARTBEAT_INTERVAL_S,
+                (self._message_count - initial_message_count) / delay_s,
                 self._pipeline.commit_duration_s,
                 self.config.time_scale if has_servers else None,
                 utilization,
