@@ -40,6 +40,8 @@ from plas.protocol.priority import (
     PriorityClass,
 )
 from plas.protocol.settings import PolicySettings
+MAX_BINDINGS_PER_ROUND = 384
+"""This bounds the event in which new engines take a backlog. The next round follows at once."""
 
 
 class CallBinder:
@@ -123,15 +125,19 @@ class CallBinder:
         priority_class = self._compute_priority(call, state, is_young, now).get_class()
         self._contexts.bind_call(call, load, priority_class)
 
-    def serve_queues(self, now: float) -> None:
+    def serve_queues(self, now: float) -> bool:
+        """Return false if it has stopped at `MAX_BINDINGS_PER_ROUND`."""
         self._queue.restore_skipped_calls(now)
         if self._index is not self._pool.index:
             self._apply_index()
         self._serve_promotions(now)
         while (call := self._queue.get_expired_call(now)) is not None:
             self._requeue_call(call, self._update_priority(call, FOREGROUND, now), now)
+        max_count = MAX_BINDINGS_PER_ROUND
         for priority_class in filter(self._queue.has_calls, PriorityClass):
-            self._serve_queue(priority_class, now)
+            if not (max_count := max_count - self._serve_queue(priority_class, max_count, now)):
+                return False
+        return True
 
     def handle_incomplete_attempt(
         self, call: OpenCall, report: Finished | None, now: float
@@ -225,8 +231,12 @@ class CallBinder:
             # The grant covers a cold prefill, so that the call never waits for another one.
             self._bind_call(call, load, None, priority, now)
 
-    def _serve_queue(self, priority_class: PriorityClass, now: float) -> None:
-        """Bind calls in order. One without an engine blocks those that have the same engines."""
+    def _serve_queue(self, priority_class: PriorityClass, max_count: int, now: float) -> int:
+        """Bind up to `max_count` calls in order, and return their number.
+
+        One without an engine blocks those that have the same engines.
+        """
+        bound_count = 0
         blocked: set[Restriction] = set()
         other_loads = self._pool.loads  # No blocked call can use these.
         while other_loads and (call := self._queue.get_first(priority_class, blocked)) is not None:
@@ -260,6 +270,9 @@ class CallBinder:
                 continue
             self._queue.remove_call(call)
             self._bind_call(call, load, cached, priority, now)
+            if (bound_count := bound_count + 1) == max_count:
+                break
+        return bound_count
 
     def _list_other_loads(
         self, call: OpenCall, restriction: Restriction, loads: list[EngineLoad]

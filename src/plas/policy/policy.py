@@ -273,8 +273,8 @@ class PlasPolicy:
         self._pool.update_least_loaded()
         self._monitor.shares.update(now)
         had_calls = self._queue.call_count > 0
-        if self._pool.loads:
-            self._binder.serve_queues(now)
+        if self._pool.loads and not self._binder.serve_queues(now):
+            self._next_schedule_at = now
         if not had_calls and now >= self._next_returns_at:
             self._next_returns_at = now + SCHEDULE_INTERVAL_S / 2
             for engine, command in plan_returns(self._pool, self._parameters.restore_watermark):

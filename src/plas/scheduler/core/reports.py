@@ -34,7 +34,7 @@ from plas.scheduler.pools.pool import ModelPool
 from plas.scheduler.pools.registry import ModelPools
 from plas.scheduler.pools.sharing import EngineSharing
 from plas.scheduler.state.entities import Attempt, EngineHandle, OpenCall
-from plas.scheduler.state.hosts import HostLink, HostLinks, awaits_host
+from plas.scheduler.state.hosts import HostLink, HostLinks, list_lost_attempts, MAX_LOST_ATTEMPTS_PER_TICK
 from plas.scheduler.state.retries import LOSS_OUTCOMES
 from plas.scheduler.state.streams import list_started_streams
 from plas.scheduler.state.usage import UsageTotals, compute_charge_us
@@ -110,15 +110,14 @@ class ReportHandler:
         """Remove all of their engines before the first retry, which could otherwise go to one."""
         attempts: list[Attempt] = []
         for link in links:
-            attempts += (item for item in link.attempts.values() if not awaits_host(link, item))
+            attempts += list_lost_attempts(link)
             self._usage.expire_unreported_attempts(link.incarnation)
             for engine in link.engines.values():
                 self._stop_using(engine, now)
             link.engines.clear()
         # Short programs get the first choice of the remaining engines.
-        for attempt in sorted(
-            attempts, key=lambda attempt: attempt.program.record.attained_service_us
-        ):
+        attempts.sort(key=lambda attempt: attempt.program.record.attained_service_us)
+        for attempt in attempts[:MAX_LOST_ATTEMPTS_PER_TICK]:
             pool = self._get_pool(attempt)
             pool.counters.attempts_lost += 1
             pool.statistics.record_failure(attempt.engine, None, now)

@@ -394,8 +394,8 @@ class RequestHandler:
                 text_bytes = submission.measure_conversation(self._commits, program, call)
         page = self._plan_prompt_page(request, program, call)
         if isinstance(call, OpenCall) and page.is_cached():
-            prompt = page.build_prompt(request.request_id)
-            send_cached_prompt(self._commits, peer, prompt, page.size_bytes)
+            # Only a host asks for it, and the text of a dispatched call never changes.
+            self._commits.add_hint(peer, page.build_prompt(request.request_id))
             return
         if isinstance(call, OpenCall) and call.record.is_volatile:
             self._volatile_prompts.read_prompt(call, Waiter(peer, request.request_id))

@@ -204,9 +204,9 @@ class ModelPools:
             links = self._context.hosts.by_incarnation.values()
             if now >= self._holds_calls_until or (links and all(k.received_count for k in links)):
                 self._holds_calls = False
-                for pool in self:
-                    pool.runnable_calls.release_held_calls(now)
         for pool in self.by_model.values():
+            if not self._holds_calls:
+                pool.runnable_calls.release_held_calls(now)
             pool.policy.schedule(now)
 
     def _count_engines(self, now: float) -> None:

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Mapping
 from functools import cache
+from heapq import nsmallest
 from operator import attrgetter
 
 from plas.policy.interface import Policy
@@ -10,6 +11,7 @@ from plas.protocol.segments import clip_segments, count_tokens
 from plas.protocol.settings import Limits
 from plas.scheduler.pools.attempts import Attempts
 from plas.scheduler.pools.engines import PoolEngines
+from plas.scheduler.state.commits import CommitQueue
 from plas.scheduler.state.entities import (
     Attempt,
     CallPhase,
@@ -27,19 +29,27 @@ from plas.scheduler.state.streams import count_previewed_tokens
 
 DEFERRAL_TICKS = 20
 """Outlasts the interval between a resize's requests for an export, but not its coordinator."""
+MAX_QUEUED_CALLS_PER_COMMIT = 384
+"""The policy can place and dispatch each at once, which takes about 50 microseconds."""
+
+_get_service_us = attrgetter("program.record.attained_service_us")
 
 
 class RunnableCalls:
     def __init__(
         self,
         limits: Limits,
+        commits: CommitQueue,
         policy: Policy,
         attempts: Attempts,
         engines: PoolEngines,
         promotion_threshold_s: float,
     ) -> None:
         self.held_calls: dict[OpenCall, None] | None = None
-        """Runnable calls that the policy gets once the hosts have attached after a takeover."""
+        """Runnable calls that the policy gets once the hosts have attached after a takeover, or
+        with the next commit after a burst."""
+        self._queued_count = 0
+        """The calls that the policy has received since `release_held_calls`."""
         self.isolated_calls: dict[OpenCall, None] = {}
         """The calls for which `needs_isolation` holds. Only the first one is scheduled."""
         self.suspended_calls: dict[OpenCall, None] = {}
@@ -48,6 +58,7 @@ class RunnableCalls:
         self._isolation_ended_at = -math.inf
         """When a call with `ISOLATION_LOSS_COUNT` losses was last queued without isolation."""
         self._limits = limits
+        self._commits = commits
         self._policy = policy
         self._attempts = attempts
         self._engines = engines
@@ -91,6 +102,9 @@ class RunnableCalls:
         elif call.loss_count >= ISOLATION_LOSS_COUNT:
             self.isolated_calls.pop(call, None)
             self._isolation_ended_at = now
+        if self._queued_count >= MAX_QUEUED_CALLS_PER_COMMIT and self.held_calls is None:
+            self.held_calls = {}
+            self._commits.mark_changed(call.program)  # The next commit releases it.
         if self.held_calls is not None:
             call.phase, call.prompt = CallPhase.HELD, b""
             self.held_calls[call] = None
@@ -107,6 +121,7 @@ class RunnableCalls:
                 self.resolve_prompt(call)
             call.phase = CallPhase.QUEUED
             member.scheduled_count += 1
+            self._queued_count += 1
             self._policy.enqueue_call(call, now)
 
     def enqueue_deferred_calls(self, member: PoolMember, now: float) -> None:
@@ -156,9 +171,16 @@ class RunnableCalls:
             self.enqueue_deferred_calls(call.member, now)
 
     def release_held_calls(self, now: float) -> None:
-        held_calls, self.held_calls = self.held_calls or {}, None
-        for call in sorted(held_calls, key=lambda call: call.program.record.attained_service_us):
+        """Call this before each commit. Short programs get the first choice of the engines."""
+        held_calls, self.held_calls, self._queued_count = self.held_calls, None, 0
+        if not held_calls:
+            return
+        for call in nsmallest(MAX_QUEUED_CALLS_PER_COMMIT, held_calls, key=_get_service_us):
+            del held_calls[call]
             self.enqueue_call(call, now)
+        if held_calls:
+            self.held_calls = held_calls
+            self._commits.mark_changed(next(iter(held_calls)).program)
 
     def tick(self, now: float) -> None:
         for program in list(self._deferral_ticks):

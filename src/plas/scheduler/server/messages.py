@@ -10,7 +10,7 @@ from plas.protocol.balancing import LoadReport
 from plas.protocol.base import Reply
 from plas.protocol.calls import (
     Error,
-    GetCall,
+    GetCall, GetPrompt,
     ProgramRequest,
     Request,
     Submit,
@@ -99,8 +99,6 @@ def _count_previews(message: ToScheduler) -> float:
 
 
 def _get_backlog_limit_bytes(request: ProgramRequest | GetUsage) -> float:
-    if type(request) is SupplyPrompt:  # The shard has asked for it.
-        return math.inf
     is_old_work = has_priority(request) or (type(request) is GetCall and request.wait)
     return MAX_BACKLOG_BYTES + (RESERVED_BACKLOG_BYTES if is_old_work else 0)
 
@@ -143,6 +141,11 @@ class MessageHandler:
                 preview_count += _count_previews(message)
             elif type(message) is Unsubscribe:
                 inbox.add_unsubscribe(connection, message)
+            elif type(message) is SupplyPrompt or (
+                type(message) is GetPrompt and self._peers.is_host(connection)
+            ):  # An attempt waits for it, and it needs no commit.
+                inbox.add_message(connection, message)
+                preview_count = math.inf
             elif (
                 type(message) is Submit
                 and message.is_session_alias
@@ -232,7 +235,7 @@ class MessageHandler:
                 with contain_errors("task", f"the handler of a {type(message).__name__}"):
                     self._handle_node_message(connection, message, now)
             elif (shard := scheduler.shards.get(message.shard)) is None:
-                if not isinstance(message, (ReportFrame, Hello, Unsubscribe)):
+                if not isinstance(message, (ReportFrame, Hello, *FOLLOW_UP_TYPES)):
                     self._reject_as_not_owner(connection, message.request_id, message.shard)
             elif isinstance(message, GetStats):
                 self._queries.add_query(connection, shard, message)
@@ -266,7 +269,7 @@ class MessageHandler:
             shard.handle_frame(message, now)
         elif isinstance(message, Hello):
             shard.handle_hello(peer, message)
-        elif isinstance(message, Unsubscribe):
+        elif isinstance(message, (Unsubscribe, SupplyPrompt, GetPrompt)):
             shard.handle_request(peer, message, now)
         else:
             assert not isinstance(message, (Request, GetStats, GetUsage))

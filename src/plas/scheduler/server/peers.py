@@ -87,6 +87,9 @@ class Peers:
             round_trip_s = time.monotonic() - ping.echoed_at
             self._round_trips.add_sample(self.ids[connection], ping.role, round_trip_s)
 
+    def is_host(self, connection: rpc.Connection) -> bool:
+        return self.pings.get(connection, _NO_PING).role == "engine_host"
+
     def count_responsive_peers(self, role: PeerRole) -> int:
         node_ids = {
             ping.node_id

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from plas.protocol.calls import AnyReply, Call, Error, TextDelta, TextDeltas
+from plas.protocol.calls import AnyReply, Call, Error, Prompt, TextDelta, TextDeltas
 from plas.protocol.engines import HostCommand
 from plas.protocol.frames import CommandFrame
 from plas.protocol.routing import split_program_key
@@ -232,9 +232,12 @@ class CommitQueue:
     def add_reply(self, peer: int, reply: AnyReply) -> None:
         self.transaction.replies.append((peer, reply))
 
-    def add_hint(self, peer: int, error: Error) -> None:
-        """Reply without a commit. The gateway may only resend the request in another form."""
-        self._messages.append((peer, error))
+    def add_hint(self, peer: int, reply: Error | Prompt) -> None:
+        """Reply without a commit, which is safe only if no client can see `reply`.
+
+        After an error, the gateway may only resend the request in another form.
+        """
+        self._messages.append((peer, reply))
 
     def add_stored_reply(
         self,

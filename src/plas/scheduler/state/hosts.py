@@ -20,6 +20,9 @@ from plas.scheduler.state.streams import may_have_started_stream
 EPOCH_SHIFT = 40
 RESPONSIVE_HEARTBEAT_AGE_S = 1.0
 MAX_FRAME_PROMPT_BYTES = 16 << 20
+MAX_FRAME_DISPATCHES = 128
+"""A host handles each frame in one event."""
+MAX_LOST_ATTEMPTS_PER_TICK = 2048
 
 
 class HostLink(msgspec.Struct, eq=False):
@@ -169,7 +172,8 @@ class HostLinks:
     def tick(self, elapsed_wall_s: float) -> list[HostLink]:
         """Send heartbeats, and return the links whose hosts are lost.
 
-        Such a link is returned at each tick, and is removed once no attempt `awaits_host`.
+        Such a link is returned at each tick. It is removed once no attempt `awaits_host`, and the
+        caller can end all others, of which it ends at most `MAX_LOST_ATTEMPTS_PER_TICK`.
         """
         links = list(self.by_incarnation.values())
         for link in links:
@@ -186,10 +190,12 @@ class HostLinks:
             if not (is_connected or (link.is_closed and hears_any_host)):
                 continue
             link.heartbeat_age_s += elapsed_wall_s
-            if link.heartbeat_age_s <= link.timeout_s:
-                continue
-            lost_links.append(link)
-            if not any(awaits_host(link, attempt) for attempt in link.attempts.values()):
+            if link.heartbeat_age_s > link.timeout_s:
+                lost_links.append(link)
+        lost_counts = [len(list_lost_attempts(link)) for link in lost_links]
+        can_end_all = sum(lost_counts) <= MAX_LOST_ATTEMPTS_PER_TICK
+        for link, lost_count in zip(lost_links, lost_counts, strict=True):
+            if can_end_all and lost_count == len(link.attempts):
                 del self.by_incarnation[link.incarnation]
                 self._by_generation.pop(link.generation, None)
             elif link.received_count:  # The host must return with a snapshot.
@@ -233,14 +239,16 @@ class HostLinks:
 def _split_commands(commands: list[HostCommand]) -> list[list[HostCommand]]:
     """Return at least one batch. Only a batch of one prompt exceeds `MAX_FRAME_PROMPT_BYTES`."""
     batches: list[list[HostCommand]] = [[]]
-    batch_bytes = 0
+    batch_bytes = dispatch_count = 0
     for command in commands:
         if type(command) is Dispatch:
             size_bytes = len(command.prompt) + len(command.prompt_parts)
-            if batch_bytes and batch_bytes + size_bytes > MAX_FRAME_PROMPT_BYTES:
+            is_full = batch_bytes and batch_bytes + size_bytes > MAX_FRAME_PROMPT_BYTES
+            if is_full or dispatch_count == MAX_FRAME_DISPATCHES:
                 batches.append([])
-                batch_bytes = 0
+                batch_bytes = dispatch_count = 0
             batch_bytes += size_bytes
+            dispatch_count += 1
         batches[-1].append(command)
     return batches
 
@@ -256,6 +264,11 @@ def awaits_host(link: HostLink, attempt: Attempt) -> bool:
     """Return whether `attempt` stays open although its host is lost, because that can return."""
     can_return = not link.is_closed and link.silence_s <= STREAM_HOST_TIMEOUT_S
     return can_return and may_have_started_stream(attempt)
+
+
+def list_lost_attempts(link: HostLink) -> list[Attempt]:
+    """The host of `link` must be lost."""
+    return [attempt for attempt in link.attempts.values() if not awaits_host(link, attempt)]
 
 
 def is_responsive(link: HostLink) -> bool:

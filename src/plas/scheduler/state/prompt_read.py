@@ -129,11 +129,3 @@ def plan_page_reads(
         (ReadResults([output.result_id for output in outputs]), output_bytes),
     ]
     return sized_reads if outputs else sized_reads[:1], build_prompt
-
-
-def send_cached_prompt(commits: CommitQueue, peer: int, reply: Prompt, size_bytes: int) -> None:
-    """Answer a host. The text of a dispatched call never changes, so this needs no commit."""
-    if commits.reserve_attachment(size_bytes):
-        commits.add_hint(peer, reply)  # type: ignore[arg-type]
-    else:
-        commits.defer_reply(peer, reply, size_bytes)

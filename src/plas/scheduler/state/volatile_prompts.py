@@ -92,4 +92,4 @@ class VolatilePrompts:
 
     def _send_prompt(self, call: OpenCall, reader: Waiter, content: bytes) -> None:
         reply = Prompt(reader.request_id, [PromptPart(content, None, call.record.index)])
-        send_cached_prompt(self._commits, reader.peer, reply, len(content))
+        self._commits.add_hint(reader.peer, reply)
