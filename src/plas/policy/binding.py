@@ -40,6 +40,7 @@ from plas.protocol.priority import (
     PriorityClass,
 )
 from plas.protocol.settings import PolicySettings
+
 MAX_BINDINGS_PER_ROUND = 384
 """This bounds the event in which new engines take a backlog. The next round follows at once."""
 

@@ -34,7 +34,12 @@ from plas.scheduler.pools.pool import ModelPool
 from plas.scheduler.pools.registry import ModelPools
 from plas.scheduler.pools.sharing import EngineSharing
 from plas.scheduler.state.entities import Attempt, EngineHandle, OpenCall
-from plas.scheduler.state.hosts import HostLink, HostLinks, list_lost_attempts, MAX_LOST_ATTEMPTS_PER_TICK
+from plas.scheduler.state.hosts import (
+    MAX_LOST_ATTEMPTS_PER_TICK,
+    HostLink,
+    HostLinks,
+    list_lost_attempts,
+)
 from plas.scheduler.state.retries import LOSS_OUTCOMES
 from plas.scheduler.state.streams import list_started_streams
 from plas.scheduler.state.usage import UsageTotals, compute_charge_us

@@ -31,7 +31,6 @@ from plas.scheduler.state.prompt_read import (
     PagePlan,
     plan_page,
     plan_page_reads,
-    send_cached_prompt,
 )
 from plas.scheduler.state.reads import PendingRead, build_loss_error
 from plas.scheduler.state.records import CallSummary, get_client_id

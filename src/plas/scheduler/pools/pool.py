@@ -75,7 +75,12 @@ class ModelPool:
         # A policy passes back only the calls and engines that it has received from the shard.
         self.policy = context.create_policy(settings, limits, cast(Dispatcher, self.attempts))
         self.runnable_calls = RunnableCalls(
-            limits, context.commits, self.policy, self.attempts, self.engines, settings.promotion_threshold_s
+            limits,
+            context.commits,
+            self.policy,
+            self.attempts,
+            self.engines,
+            settings.promotion_threshold_s,
         )
 
     def build_record(self) -> PoolRecord:

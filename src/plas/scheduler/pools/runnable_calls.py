@@ -29,8 +29,8 @@ from plas.scheduler.state.streams import count_previewed_tokens
 
 DEFERRAL_TICKS = 20
 """Outlasts the interval between a resize's requests for an export, but not its coordinator."""
-MAX_QUEUED_CALLS_PER_COMMIT = 384
-"""The policy can place and dispatch each at once, which takes about 50 microseconds."""
+MAX_QUEUED_CALLS_PER_ROUND = 384
+"""A round starts before each commit. Placing and dispatching a call takes about 50 microseconds."""
 
 _get_service_us = attrgetter("program.record.attained_service_us")
 
@@ -102,7 +102,7 @@ class RunnableCalls:
         elif call.loss_count >= ISOLATION_LOSS_COUNT:
             self.isolated_calls.pop(call, None)
             self._isolation_ended_at = now
-        if self._queued_count >= MAX_QUEUED_CALLS_PER_COMMIT and self.held_calls is None:
+        if self._queued_count >= MAX_QUEUED_CALLS_PER_ROUND and self.held_calls is None:
             self.held_calls = {}
             self._commits.mark_changed(call.program)  # The next commit releases it.
         if self.held_calls is not None:
@@ -175,7 +175,7 @@ class RunnableCalls:
         held_calls, self.held_calls, self._queued_count = self.held_calls, None, 0
         if not held_calls:
             return
-        for call in nsmallest(MAX_QUEUED_CALLS_PER_COMMIT, held_calls, key=_get_service_us):
+        for call in nsmallest(MAX_QUEUED_CALLS_PER_ROUND, held_calls, key=_get_service_us):
             del held_calls[call]
             self.enqueue_call(call, now)
         if held_calls:

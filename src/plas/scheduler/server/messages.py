@@ -10,7 +10,8 @@ from plas.protocol.balancing import LoadReport
 from plas.protocol.base import Reply
 from plas.protocol.calls import (
     Error,
-    GetCall, GetPrompt,
+    GetCall,
+    GetPrompt,
     ProgramRequest,
     Request,
     Submit,

@@ -22,7 +22,7 @@ RESPONSIVE_HEARTBEAT_AGE_S = 1.0
 MAX_FRAME_PROMPT_BYTES = 16 << 20
 MAX_FRAME_DISPATCHES = 128
 """A host handles each frame in one event."""
-MAX_LOST_ATTEMPTS_PER_TICK = 2048
+MAX_LOST_ATTEMPTS_PER_TICK = 1536
 
 
 class HostLink(msgspec.Struct, eq=False):

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from plas.protocol.calls import Prompt, PromptPart, compute_prompt_id
 from plas.protocol.chat import measure_content
-from plas.scheduler.state.commits import CommitQueue
 from plas.scheduler.state.entities import Program
 from plas.scheduler.state.history import decode_call, decode_summary, get_text_bytes
 from plas.scheduler.state.prompt_cache import CacheEntry

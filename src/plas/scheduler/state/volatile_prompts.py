@@ -12,7 +12,6 @@ from plas.scheduler.state.abandoned import AbandonedCalls, Abandonment
 from plas.scheduler.state.commits import CommitQueue
 from plas.scheduler.state.entities import Attempt, OpenCall, Waiter
 from plas.scheduler.state.prompt_cache import PromptCache
-from plas.scheduler.state.prompt_read import send_cached_prompt
 
 SUPPLY_TIMEOUT_S = 10.0
 """Wall seconds for which an attempt can occupy its engine without a prompt. They count from the

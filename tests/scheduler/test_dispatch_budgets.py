@@ -1,0 +1,82 @@
+"""A burst of calls is settled, placed and dispatched over several events."""
+
+import pytest
+
+from plas.policy import binding
+from plas.protocol.engines import Dispatch
+from plas.scheduler.core import reports
+from plas.scheduler.pools import runnable_calls
+from plas.scheduler.state import hosts
+
+CALL_COUNT = 20
+MAX_COUNT = 6
+
+
+@pytest.fixture
+def harness(build_harness):
+    harness = build_harness()
+    for index in range(CALL_COUNT):
+        harness.program_id = f"p{index}"
+        harness.submit("c0")
+    assert len(harness.host.take_commands(Dispatch)) == CALL_COUNT
+    return harness
+
+
+def record_dispatch_counts(monkeypatch):
+    """Return a list that receives the number of dispatches of each commit."""
+    counts, send_commands = [], hosts.HostLinks.send_commands
+
+    def count_and_send(links, transaction):
+        commands = [item for items in transaction.commands.values() for item in items]
+        counts.append(sum(isinstance(command, Dispatch) for command in commands))
+        send_commands(links, transaction)
+
+    monkeypatch.setattr(hosts.HostLinks, "send_commands", count_and_send)
+    return counts
+
+
+def test_redispatch_after_a_takeover_continues_in_the_next_commits(harness, monkeypatch):
+    monkeypatch.setattr(runnable_calls, "MAX_QUEUED_CALLS_PER_ROUND", MAX_COUNT)
+    counts = record_dispatch_counts(monkeypatch)
+    harness.restart()
+    assert (max(counts), sum(counts)) == (MAX_COUNT, CALL_COUNT)
+
+
+def test_retries_of_a_lost_host_continue_in_the_next_commits(harness, monkeypatch):
+    monkeypatch.setattr(runnable_calls, "MAX_QUEUED_CALLS_PER_ROUND", MAX_COUNT)
+    counts = record_dispatch_counts(monkeypatch)
+    harness.advance(10, harness.add_host())
+    # The first commit has one round from the tick, and one from its own start.
+    assert (max(counts), sum(counts)) == (2 * MAX_COUNT, CALL_COUNT)
+
+
+def test_attempts_of_a_lost_host_end_over_several_ticks(harness, monkeypatch):
+    for module in (hosts, reports):
+        monkeypatch.setattr(module, "MAX_LOST_ATTEMPTS_PER_TICK", MAX_COUNT)
+    counts = record_dispatch_counts(monkeypatch)
+    harness.advance(10, harness.add_host())
+    assert (max(counts), sum(counts)) == (MAX_COUNT, CALL_COUNT)
+    assert len(harness.shard.hosts.by_incarnation) == 1
+
+
+def test_new_engine_takes_a_backlog_over_several_commits(harness, monkeypatch):
+    monkeypatch.setattr(binding, "MAX_BINDINGS_PER_ROUND", MAX_COUNT)
+    harness.shard.handle_disconnect(harness.host.peer)
+    other_host = harness.add_host(model="other")
+    harness.advance(10, other_host)
+    counts = record_dispatch_counts(monkeypatch)
+    harness.advance(0.5, harness.add_host())
+    assert (max(counts), sum(counts)) == (MAX_COUNT, CALL_COUNT)
+
+
+def test_frame_has_a_limited_number_of_dispatches(harness, monkeypatch):
+    monkeypatch.setattr(hosts, "MAX_FRAME_DISPATCHES", MAX_COUNT)
+    counts, send_frame = [], hosts.HostLinks._send_frame
+
+    def count_and_send(links, link, commands, *arguments, **options):
+        counts.append(sum(isinstance(command, Dispatch) for command in commands))
+        send_frame(links, link, commands, *arguments, **options)
+
+    monkeypatch.setattr(hosts.HostLinks, "_send_frame", count_and_send)
+    harness.restart()
+    assert (max(counts), sum(counts)) == (MAX_COUNT, CALL_COUNT)
