@@ -92,9 +92,11 @@ def build_metadata(layout: Layout) -> WorkloadMetadata:
 
 def _estimate_timeline(program: WorkloadProgram) -> Iterator[tuple[float, float, int]]:
     """Yield the start, the end and the context tokens of each call, as if they ran in a row."""
-    contexts: dict[str | None, int] = {None: sum(part.tokens for part in program.prefix)}
+    contexts: dict[str | None, int] = {}
     end_s, model = program.arrival_s, DEFAULT_COST_MODEL
     for call in program.calls:
+        if call.parent is None:
+            contexts[None] = sum(part.tokens for part in program.get_call_prefix(call))
         tokens = (
             contexts[call.parent] + call.new_tokens,
             contexts[call.parent],
@@ -109,20 +111,24 @@ def _estimate_timeline(program: WorkloadProgram) -> Iterator[tuple[float, float,
 
 def _resume_program(program: WorkloadProgram, resume_s: float) -> WorkloadProgram | None:
     """Return the calls from `resume_s` on. The earlier ones become a part of their prefixes."""
-    prefix_tokens = sum(part.tokens for part in program.prefix)
-    skipped_parts: dict[str | None, PrefixPart] = {}
+    skipped_prefixes: dict[str | None, tuple[PrefixPart, ...]] = {}
     calls, arrival_s = [], math.inf
     for call, (start_s, _, tokens) in zip(program.calls, _estimate_timeline(program), strict=True):
         if start_s < resume_s:
             part_id = f"{program.program_id}/{call.call_id}"
-            skipped_parts[call.call_id] = PrefixPart(part_id, tokens - prefix_tokens)
+            is_root = call.parent is None
+            prefix = (
+                program.get_call_prefix(call) if is_root else skipped_prefixes[call.parent][:-1]
+            )
+            part = PrefixPart(part_id, tokens - sum(item.tokens for item in prefix))
+            skipped_prefixes[call.call_id] = (*prefix, part)
             continue
         arrival_s = min(arrival_s, start_s)
-        depends_on = tuple(item for item in call.depends_on if item not in skipped_parts)
+        depends_on = tuple(item for item in call.depends_on if item not in skipped_prefixes)
         delay_s = call.delay_s if depends_on else start_s - arrival_s
         calls.append(replace(call, depends_on=depends_on, delay_s=delay_s))
-        if part := skipped_parts.get(call.parent):
-            calls[-1].parent, calls[-1].prefix = None, (*program.prefix, part)
+        if call.parent in skipped_prefixes:
+            calls[-1].parent, calls[-1].prefix = None, skipped_prefixes[call.parent]
     if not calls:
         return None
     program_id = program.program_id + RESUMED_SUFFIX

@@ -1,6 +1,7 @@
 """The layout, the workload and the simulated store of the target fleet's benchmark."""
 
 from collections import Counter
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -167,3 +168,14 @@ def test_hops_of_a_resubmitted_call_do_not_depend_on_the_clocks():
 def test_evidence_has_only_the_lines_of_reported_programs(tmp_path):
     (path := tmp_path / "ledger").write_text('{"program_id":"a"}\n{"program_id":"ab"}\n{}\n')
     assert select_program_lines([path], {"a"}) == b'ledger {"program_id":"a"}\n'
+
+
+def test_resumed_call_extends_the_prefix_from_which_its_chain_has_restarted(run):
+    calls = [WorkloadCall("c0", (), None, 0.0, 1000, 500)]
+    calls += [WorkloadCall("c1", ("c0",), None, 20.0, 3000, 500, prefix=(PrefixPart("new", 70),))]
+    calls += [WorkloadCall("c2", ("c1",), "c1", 200.0, 2000, 500)]
+    program = WorkloadProgram("p", "a", 0.0, (PrefixPart("tools", 5000),), calls)
+    write_workload(Path(run.conversations_path), [program])
+    programs, _ = list_live_programs(LAYOUT, run, 0)
+    prefixes = [item.calls[0].prefix for item in programs if item.calls[0].call_id == "c2"]
+    assert {tuple(part.tokens for part in prefix) for prefix in prefixes} == {(70, 3500)}
