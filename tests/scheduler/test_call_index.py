@@ -6,9 +6,8 @@ from collections import deque
 import pytest
 from msgspec.structs import replace
 
-from plas.gateway.compatible.programs import build_successor_id
 from plas.protocol import calls
-from plas.protocol.call_keys import compute_call_digest
+from plas.protocol.call_keys import build_successor_id, compute_call_digest
 from plas.protocol.engines import Dispatch
 from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment

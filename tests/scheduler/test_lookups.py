@@ -6,6 +6,7 @@ from collections import deque
 import pytest
 
 from plas.protocol import calls
+from plas.protocol.call_keys import build_successor_id, compute_call_digest
 from plas.protocol.engines import Dispatch
 from plas.protocol.routing import build_program_key
 from plas.protocol.sampling import Sampling
@@ -21,10 +22,13 @@ SESSION_FIELDS = STOCK_FIELDS | {"alias": b"root", "is_session_alias": True}
 SESSION_FIELDS["ignores_idle_program"] = True  # No gateway follows that error here.
 
 
-def send_submit(harness, request_id, program_id, call_id, **fields):
+def build_submit(request_id, program_id, call_id, **fields):
     body = (call_id, 1, pack_segment(1, 100), b"text", Sampling(64))
-    request = calls.Submit(request_id, 0, "t", program_id, *body, **fields)
-    harness.shard.handle_request(GATEWAY_PEER, request, harness.now)
+    return calls.Submit(request_id, 0, "t", program_id, *body, **fields)
+
+
+def send_submit(harness, *arguments, **fields):
+    harness.shard.handle_request(GATEWAY_PEER, build_submit(*arguments, **fields), harness.now)
 
 
 def look_up_keys(harness):
@@ -47,6 +51,50 @@ def test_first_commit_admits_a_follow_up_that_joins_by_its_alias(harness):
     send_submit(harness, -1, "p~plas-1", "c1", base_key=7, **SESSION_FIELDS)
     harness.shard.complete_lookup(*look_up_keys(harness), harness.now)
     assert harness.take_batch().prompts == b"text"
+
+
+def look_up_successor(harness, call_id):
+    """Return the ID of the successor."""
+    harness.shard.look_up_successor(build_submit(-1, "root", call_id, **SESSION_FIELDS))
+    harness.shard.complete_lookup(*look_up_keys(harness), harness.now)
+    return build_successor_id("root", compute_call_digest(call_id))
+
+
+def test_lookup_at_a_hint_serves_the_successors_first_call(harness):
+    send_submit(harness, -2, look_up_successor(harness, "c0"), "c0", **SESSION_FIELDS)
+    assert harness.take_batch().prompts == b"text"
+
+
+def test_lookup_before_an_unknown_base_serves_the_whole_prompt(harness):
+    send_submit(harness, -1, "p~plas-1", "c0", base_key=7, **SESSION_FIELDS)
+    harness.shard.complete_lookup(*look_up_keys(harness), harness.now)
+    assert take_error_codes(harness) == ["base_unknown"]
+    send_submit(harness, -2, "p~plas-1", "c0", **SESSION_FIELDS)
+    assert harness.take_batch().prompts == b"text"
+
+
+@pytest.mark.parametrize("is_in_successor", [False, True])
+@pytest.mark.parametrize("is_lookup_earlier", [False, True])
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_lookup_at_a_hint_hides_no_copy_of_the_call(
+    harness, is_in_successor, is_lookup_earlier, is_committed
+):
+    successor_id = build_successor_id("root", compute_call_digest("c0"))
+    harness.program_id = successor_id if is_in_successor else "root~plas-1"
+    if is_lookup_earlier:
+        look_up_successor(harness, "c0")
+    harness.submit("c0", ends_program=True, **SESSION_FIELDS)
+    [dispatch] = harness.host.take_commands(Dispatch)
+    harness.shard.handle_frame(harness.host.build_frame(build_finished(dispatch)), harness.now)
+    if is_committed:
+        harness.commit()
+        harness.advance(2, harness.host)
+    if not is_lookup_earlier:
+        look_up_successor(harness, "c0")
+    send_submit(harness, -2, successor_id, "c0", **SESSION_FIELDS)
+    harness.commit()
+    assert harness.replies[-2][-1].call.text == "done"
+    assert harness.shard.counters.calls_admitted == 1
 
 
 def take_error_codes(harness):

@@ -44,6 +44,11 @@ def get_root(program_key: str) -> str:
     return program_key[:id_start] + program_key[id_start:].partition(SUCCESSOR_SEPARATOR)[0]
 
 
+def build_successor_id(program_id: str, call_digest: bytes) -> str:
+    """Return the ID of the program that the call with `call_digest` starts after `program_id`."""
+    return f"{get_root(program_id)}{SUCCESSOR_SEPARATOR}{call_digest.hex()}"
+
+
 def has_derived_root(program_key: str) -> bool:
     """Return whether the root of a program's key or ID is a hash, and not a session's ID."""
     return _match_derived_root(get_root(program_key).rpartition(TENANT_SEPARATOR)[2]) is not None

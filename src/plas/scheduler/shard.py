@@ -457,6 +457,10 @@ class Shard:
         """Start to delete the programs that have been inactive for `retention_s` of uptime."""
         self._retention.expire_programs(retention_s)
 
+    def look_up_successor(self, request: Submit) -> None:
+        """The driver can call this for a request that has got a session's hint."""
+        self._loader.look_up_successor(request)
+
     def take_lookup(self) -> PendingLookup | None:
         """Return keys for `Store.are_keys_absent`. The driver must call `complete_lookup`."""
         return self._lookups.start_lookup(self.commit_number)

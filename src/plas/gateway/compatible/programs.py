@@ -119,11 +119,6 @@ def derive_root(tenant: str, messages: Sequence[EncodedMessage]) -> str:
     return DERIVED_ID_PREFIX + hasher.hexdigest()
 
 
-def build_successor_id(program_id: str, call_digest: bytes) -> str:
-    """Return the ID of the program that the call with `call_digest` starts after `program_id`."""
-    return f"{get_root(program_id)}{SUCCESSOR_SEPARATOR}{call_digest.hex()}"
-
-
 def find_last_output(messages: Sequence[EncodedMessage]) -> ChatMessage | None:
     decoded = (decode_message(messages, index) for index in reversed(range(len(messages))))
     return next((message for message in decoded if message.role == "assistant"), None)

@@ -15,7 +15,6 @@ from plas.gateway.compatible.history import MIN_BODY_BYTES, cut_history, has_mod
 from plas.gateway.compatible.models import DEFAULT_MODEL
 from plas.gateway.compatible.programs import (
     build_reply_alias,
-    build_successor_id,
     canonicalize_opening,
     select_root,
 )
@@ -39,6 +38,7 @@ from plas.gateway.submission.repeats import deliver_if_admitted, deliver_repeat
 from plas.gateway.tool_call_ids import decode_program_tag, find_program_tag, is_named_id
 from plas.protocol.call_keys import (
     CANONICAL_KEY_VERSION,
+    build_successor_id,
     describe_expired_call,
     get_root,
     is_generated_call_id,

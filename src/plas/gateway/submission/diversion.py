@@ -11,13 +11,12 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from plas.gateway.compatible.programs import build_successor_id
 from plas.gateway.compatible.sender import CompletionSender
 from plas.gateway.fallback_roots import OUTAGE_TIMEOUT_S, Location, list_locations, wait_while
 from plas.gateway.http.socket_exchange import PROXY_REQUEST_TIME_HEADER
 from plas.gateway.identifiers import bind_call_id
 from plas.gateway.steps import Steps
-from plas.protocol.call_keys import get_root
+from plas.protocol.call_keys import build_successor_id, get_root
 from plas.protocol.calls import Submit
 
 Probe = Callable[[Submit, bool], Steps[str]]

@@ -6,6 +6,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
+from plas.protocol.call_keys import build_successor_id
 from plas.protocol.calls import (
     DeleteCall,
     DeleteProgram,
@@ -17,7 +18,12 @@ from plas.protocol.calls import (
 from plas.protocol.routing import build_program_key, split_program_key
 from plas.scheduler.core.admission_queue import AdmissionQueue
 from plas.scheduler.core.aliases import Aliases
-from plas.scheduler.core.call_index import CallIndex, decode_entries, list_call_keys
+from plas.scheduler.core.call_index import (
+    CallIndex,
+    decode_entries,
+    get_call_digest,
+    list_call_keys,
+)
 from plas.scheduler.core.client_connections import ClientConnections
 from plas.scheduler.core.held_retries import HeldRetries
 from plas.scheduler.core.lookups import Lookups
@@ -114,10 +120,22 @@ class ProgramLoader:
             queued = (peer, request, list_call_keys(key, request))
             if not self._has_store or (self._programs.find(key) and not queued[2]):
                 self._serve_requests(key, [queued], set(queued[2]), ReadResult(), now)
+            elif (absent_keys := self._lookups.take_proof(key)) is not None:
+                self.loading[key] = [queued]
+                self._finish_load(key, set(absent_keys), ReadResult(), now)
             elif self._commits.reads.is_full(request.tenant):
                 self._commits.add_reply(peer, build_read_error().build_reply(request.request_id))
             else:
                 self._start_load(key, [queued])
+
+    def look_up_successor(self, request: Submit) -> None:
+        """Look up the keys that the gateway sends next, after a hint in reply to `request`."""
+        program_id = build_successor_id(request.program_id, get_call_digest(request))
+        key = build_program_key(request.tenant, program_id)
+        call_keys = list(list_call_keys(key, request))
+        self._lookups.add_read(
+            None, [key], call_keys, lambda _now: self._lookups.add_proof(key, call_keys)
+        )
 
     def handle_disconnect(self, peer: int, now: float, is_silent: bool = False) -> None:
         for requests in self.loading.values():
@@ -175,8 +193,10 @@ class ProgramLoader:
     def _finish_lookup(self, key: str, read_keys: set[bytes], was_live: bool, now: float) -> None:
         if was_live and key not in self._programs.live:  # Its row has not been looked up.
             self._start_load(key, self.loading.pop(key))
-        else:
-            self._finish_load(key, read_keys, ReadResult(), now)
+            return
+        self._finish_load(key, read_keys, ReadResult(), now)
+        if not (was_live or key in self._programs.live):  # After `base_unknown`, the call returns.
+            self._lookups.add_proof(key, list(read_keys))
 
     def _finish_load(self, key: str, read_keys: set[bytes], result: ReadResult, now: float) -> None:
         requests = self.loading.pop(key)

@@ -283,7 +283,9 @@ class SchedulerServer:
             return
         self._has_events.set()
         if self._first_calls.inspect_messages(messages):
+            connection.flush()  # It can have a session's hint.
             self._messages.handle_inbox(MAX_REQUESTS_PER_COMMIT)
+            self.update_shards(lambda shard: self._first_calls.look_up_successors(shard, messages))
             self.update_shards(self._first_calls.continue_admission)
             self._send_early_output()
         elif is_early:

@@ -39,6 +39,16 @@ class FirstCalls:
                         self._timer.end_interval()
         return has_new_program
 
+    def look_up_successors(self, shard: Shard, messages: list[ToScheduler]) -> None:
+        """Overlap the lookup for a new turn with the gateway's work on its whole prompt."""
+        for message in messages:
+            if (
+                type(message) is Submit
+                and message.shard == shard.index
+                and shard.admission.find_session_hint(message)
+            ):
+                shard.look_up_successor(message)
+
     def continue_admission(self, shard: Shard) -> None:
         """Start the lookup for a new program, or the commit that admits one."""
         if self.is_enabled:
