@@ -23,7 +23,7 @@ from typing import Any, cast
 
 import msgspec
 
-from plas.protocol.outbox import Outbox
+from plas.protocol.outbox import TARGET_FRAME_BYTES, Outbox
 from plas.protocol.versions import Versions, split_greeting
 
 MAX_FRAME_BYTES = 1 << 30
@@ -158,6 +158,8 @@ class Connection(asyncio.Protocol):
     def send_urgent(self, message: Any) -> None:
         """Queue a small `message`, which passes the ordinary ones that cannot be written now."""
         if not self._is_write_paused:
+            if self._outbox.estimate_bytes() < TARGET_FRAME_BYTES // 2:
+                return self.send(message)  # It shares the next frame, which saves a system call.
             self.flush()
         self._outbox.urgent_messages.append(message)
         self._schedule_flush()

@@ -249,9 +249,7 @@ class Directory:
                     else:  # A retransmitted request could follow its own resend.
                         connection.reset()
                 elif is_due or connection.silent_ticks:
-                    # An ordinary message shares the frame of a host's heartbeats.
-                    send = connection.send_urgent if connection.has_backlog() else connection.send
-                    send(self._build_ping(connection))
+                    connection.send_urgent(self._build_ping(connection))
                     connection.silent_ticks += tick_count
 
     def _list_addresses(self) -> set[str]:

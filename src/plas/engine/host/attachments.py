@@ -108,9 +108,10 @@ class Attachments:
             is_expected = group.cell == self._cell and not self._has_joined
             return not (is_expected or slot_map.has_shard((group.cell, group.shard)))
 
-        for group in filter(is_removed, self.groups.values()):
+        removed_groups = list(filter(is_removed, self.groups.values()))
+        for group in removed_groups:
             group.release_engines(now)
-        for groups in self._assigned_groups.values():
+        for groups in self._assigned_groups.values() if removed_groups else ():
             groups[:] = filterfalse(is_removed, groups)
 
     def _search_other_cells(self, slot_map: SlotMap) -> None:

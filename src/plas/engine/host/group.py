@@ -114,6 +114,12 @@ class EngineGroup:
         """Return the wall seconds since the lease ended, or 0 while the engines work."""
         return max(0.0, now - self.lease_expires_at) / self._time_scale
 
+    def has_streams(self) -> bool:
+        return bool(self._streaming_engines)
+
+    def has_reports(self) -> bool:
+        return bool(self._reports)
+
     def has_failed(self) -> bool:
         """Return whether the shard has given no lease for longer than a takeover takes."""
         return self._leaseless_tick_count >= MAX_LEASELESS_TICKS

@@ -28,6 +28,7 @@ from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import ShardAddress
 from plas.protocol.wire import HostSummary, ServerAssignment, ServerClaim
 from plas.runtime.config import ClusterConfig
+from plas.runtime.timers import sleep_aligned
 from plas.runtime.work_budget import WorkBudget
 
 FLUSH_INTERVAL_S = 0.002
@@ -75,6 +76,7 @@ class EngineHost:
         self.clock = ModelClock(config.time_scale)
         self._alarm = Alarm(self.clock, self._advance_groups, FLUSH_INTERVAL_S)
         self._polls = PollTimer(self._send_reports)
+        self._has_commands = asyncio.Event()
         self._is_flush_pending = False
         self._links = CellLinks(
             config, cell, self._incarnation, self._handle_message, self._handle_owner_change
@@ -92,12 +94,12 @@ class EngineHost:
     async def run(self) -> None:
         """Serve until cancelled."""
         jobs = [
-            (HEARTBEAT_INTERVAL_S, self._send_heartbeats),
-            (STREAM_INTERVAL_S, self._report_streams),
-            (LEDGER_INTERVAL_S, self._write_ledger),
+            self._repeat_job(HEARTBEAT_INTERVAL_S, self._send_heartbeats),
+            self._repeat_job(LEDGER_INTERVAL_S, self._write_ledger),
+            self._report_streams(),
+            self._links.run(),
         ]
-        tasks = [asyncio.create_task(self._repeat_job(*job)) for job in jobs]
-        tasks.append(asyncio.create_task(self._links.run()))
+        tasks = list(map(asyncio.create_task, jobs))
         try:
             await asyncio.gather(*tasks)
         finally:
@@ -259,9 +261,9 @@ class EngineHost:
 
     async def _repeat_job(self, interval_s: float, job: Callable[[float], None]) -> None:
         while True:
-            await asyncio.sleep(interval_s)
-            job(self.clock.get_time())
-            self._schedule_flush()
+            await sleep_aligned(interval_s)
+            job(now := self.clock.get_time())
+            self._advance_groups(now)
 
     def _set_offered(self, engine: Engine, is_offered: bool) -> None:
         hosted, now = self._attachments.engines[engine.spec.engine], self.clock.get_time()
@@ -314,7 +316,12 @@ class EngineHost:
                 future.set_result(message)
 
     def _handle_frame(self, group: EngineGroup, frame: CommandFrame, now: float) -> None:
+        was_suspended = group.is_suspended
         group.handle_frame(frame, now)
+        if frame.commands:
+            self._has_commands.set()
+        elif not (was_suspended or group.has_reports()):
+            return  # A heartbeat has only renewed the lease.
         if commands := group.attachment_commands:
             for command in commands:
                 self._attachments.handle_command(group, command, self._links.slot_maps.current, now)
@@ -373,9 +380,17 @@ class EngineHost:
         for group in self._groups.values():
             group.tick(now)
 
-    def _report_streams(self, now: float) -> None:
-        for group in self._groups.values():
-            group.report_streams(now)
+    async def _report_streams(self) -> None:
+        while True:
+            self._has_commands.clear()
+            if any(group.has_streams() for group in self._groups.values()):
+                await asyncio.sleep(STREAM_INTERVAL_S)
+            else:
+                await self._has_commands.wait()
+                await asyncio.sleep(STREAM_INTERVAL_S / 2)  # The mean wait on a busy host.
+            for group in self._groups.values():
+                group.report_streams(self.clock.get_time())
+            self._schedule_flush()
 
     def _write_ledger(self, now: float) -> None:
         if self._ledger is not None:
