@@ -10,6 +10,7 @@ from plas.protocol.calls import AnyReply, Call, CallStatus
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, UNLISTED_VARIANT_CAUSE, Finished
 from plas.protocol.failures import contain_statistics_errors
+from plas.protocol.message_sizes import measure_result
 from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
 from plas.protocol.routing import SESSION_SEPARATOR
 from plas.protocol.settings import Limits
@@ -42,7 +43,6 @@ from plas.scheduler.state.erasure import needs_erasure
 from plas.scheduler.state.history import (
     decode_summary,
     get_text_bytes,
-    measure_result,
 )
 from plas.scheduler.state.quarantine import QUARANTINE_CAUSE
 from plas.scheduler.state.records import CallSummary

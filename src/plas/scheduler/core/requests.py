@@ -273,7 +273,9 @@ class RequestHandler:
         if self._commits.reads.is_full(tenant):
             raise submission.build_read_error()
         owner, reads = (tenant, program_id), [(read, expected_bytes)]
-        self._commits.add_stored_reply(waiter.peer, owner, reads, decode_results, report_loss)
+        self._commits.add_stored_reply(
+            waiter.peer, waiter.request_id, owner, reads, decode_results, report_loss
+        )
 
     def _cancel_call(
         self, peer: int, request: calls.CancelCall, program: Program, now: float
@@ -419,7 +421,12 @@ class RequestHandler:
 
         reads, on_values = plan_page_reads(program, page, request.request_id, build_reply)
         self._commits.add_stored_reply(
-            peer, (program.tenant, program.program_id), reads, on_values, report_loss
+            peer,
+            request.request_id,
+            (program.tenant, program.program_id),
+            reads,
+            on_values,
+            report_loss,
         )
 
     def _plan_prompt_page(

@@ -18,12 +18,12 @@ from plas.protocol.calls import (
     Wait,
 )
 from plas.protocol.engines import TEXT_CHANNEL, OutputDelta, Progress
+from plas.protocol.message_sizes import measure_result
 from plas.protocol.moves import Redirect
 from plas.scheduler.core.call_views import describe_open_call
 from plas.scheduler.state.abandoned import AbandonedCalls, Abandonment
 from plas.scheduler.state.commits import CommitQueue
 from plas.scheduler.state.entities import OpenCall, Program, Waiter
-from plas.scheduler.state.history import measure_result
 from plas.scheduler.state.probes import PeerProbes
 from plas.scheduler.state.records import get_client_id
 from plas.scheduler.state.request_index import RequestIndex, RetryKey
@@ -40,6 +40,8 @@ class Waiters:
         """The driver sets this to the peers whose ping is late."""
         self.requests = RequestIndex()
         """The waiters of calls without a client's ID, except streams that a gateway has started."""
+        self.large_reads = commits.large_reads
+        """The requests that wait for a stored result."""
         self._commits = commits
         self._abandoned = abandoned
         self._probes = probes
@@ -193,6 +195,7 @@ class Waiters:
         """Remove a waiting request and return its program, or None if the request is unknown."""
         waiter = self._by_peer.get(peer, {}).get(request_id)
         if waiter is None:
+            self.large_reads.discard_request(peer, request_id)
             self._abandoned.remove_request(peer, request_id, Abandonment.CLIENT_LEFT, now)
             return None
         self._unregister_waiter(waiter)
@@ -201,6 +204,7 @@ class Waiters:
     def remove_peer(self, peer: int, is_silent: bool, now: float) -> list[Program]:
         """Remove the waiting requests of a closed connection, and return their programs."""
         self._abandoned.remove_peer(peer, now)
+        self.large_reads.remove_peer(peer)
         waiters = self._unregister(self._by_peer.get(peer, {}).values())
         self._by_peer.pop(peer, None)
         cause = Abandonment.GATEWAY_SILENT if is_silent else Abandonment.GATEWAY_LOST

@@ -34,6 +34,7 @@ from plas.scheduler.server.inbox import MAX_REQUESTS_PER_COMMIT, Inbox
 from plas.scheduler.server.leases import LEASE_S
 from plas.scheduler.server.messages import MIN_PREVIEWS_PER_GATEWAY, MessageHandler
 from plas.scheduler.server.model_publisher import ModelPublisher
+from plas.scheduler.server.output import send_output
 from plas.scheduler.server.peers import Peers
 from plas.scheduler.server.pipeline import (
     MAX_COMMITS_IN_FLIGHT,
@@ -160,6 +161,7 @@ class SchedulerServer:
             shard.close()
             return
         self.shards[index] = shard
+        shard.waiters.large_reads.is_congested = self._peers.is_congested
         shard.hosts.extend_timeouts(remaining_lease_s)
         self.monitor.restore_lost_nodes(shard)
         logger.info(
@@ -256,7 +258,8 @@ class SchedulerServer:
 
     def accept_connection(self, connection: rpc.Connection) -> None:
         self._peers.add_connection(connection)
-        connection.send(self.build_announcement())
+        connection.on_progress = self._has_events.set
+        connection.send_urgent(self.build_announcement())
 
     def forget_connection(self, connection: rpc.Connection) -> None:
         self._messages.handle_last_messages(connection)
@@ -436,7 +439,7 @@ class SchedulerServer:
         for peer, message in ready.messages:
             connection = connections.get(peer)
             if connection is not None:
-                connection.send(message)
+                send_output(connection, message)
                 self._unflushed_connections.add(connection)
         self._unflushed_connections.update(self._peers.send_probes())
         return ready.batch

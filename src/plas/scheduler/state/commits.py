@@ -2,16 +2,19 @@
 
 from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
+from functools import partial
 
 import msgspec
 
 from plas.protocol.calls import AnyReply, Call, Error, Prompt, TextDelta, TextDeltas
 from plas.protocol.engines import HostCommand
 from plas.protocol.frames import CommandFrame
+from plas.protocol.message_sizes import measure_result
+from plas.protocol.moves import Redirect
 from plas.protocol.routing import split_program_key
 from plas.protocol.usage import UsageRecord
 from plas.scheduler.state.entities import Program, Waiter
-from plas.scheduler.state.history import measure_result
+from plas.scheduler.state.large_reads import LargeReads
 from plas.scheduler.state.reads import PendingRead, ReadQueue
 from plas.scheduler.state.records import PACKED_LOCATION, CallRecord, CallSummary, PromptLocation
 from plas.scheduler.state.trace_records import TraceRecord
@@ -148,12 +151,14 @@ class CommitQueue:
         self.queued_batches: deque[Batch] = deque()
         """Those of the last of `in_flight`, which were full before the driver could take them."""
         self.reads = ReadQueue()
+        self.large_reads = LargeReads()
         self.tombstone_ranges: dict[str, TombstoneRange] = {}
         """By tenant. A commit that can write another kind of row for one removes its entry."""
         self._deferred_replies: deque[tuple[int, AnyReply, int]] = deque()
 
     def needs_commit(self) -> bool:
-        return not self.transaction.is_empty() or bool(self._deferred_replies or self.reads)
+        has_work = bool(self._deferred_replies or self.reads) or self.large_reads.can_start_read()
+        return has_work or not self.transaction.is_empty()
 
     def mark_changed(self, program: Program) -> None:
         self.transaction.programs[program.key] = program
@@ -242,6 +247,7 @@ class CommitQueue:
     def add_stored_reply(
         self,
         peer: int,
+        request_id: int,
         owner: tuple[str, str],
         reads: Sequence[tuple[Read, int]],
         build_reply: Callable[..., AnyReply | None],
@@ -252,12 +258,23 @@ class CommitQueue:
         `owner` is a tenant and a program ID. `build_reply` must use no mutable state of the shard.
         It returns None if it replies later.
         """
+        size_bytes = sum(read_bytes for _, read_bytes in reads)
 
-        def send_reply(*values: list[bytes]) -> None:
-            if (reply := build_reply(*values)) is not None:
+        def send_reply(has_waited: bool, *values: list[bytes]) -> None:
+            self.large_reads.end_read(peer, size_bytes)
+            if has_waited and not any(values):  # A resize can have moved the program meanwhile.
+                self._messages.append((peer, Redirect(request_id, map_version=-1)))
+            elif (reply := build_reply(*values)) is not None:
                 self._messages.append((peer, reply))
 
-        self.reads.gather_values(*owner, reads, send_reply, on_loss)
+        def report_loss(now: float) -> None:
+            self.large_reads.end_read(peer, size_bytes)
+            on_loss(now)
+
+        def start_read(has_waited: bool) -> None:
+            self.reads.gather_values(*owner, reads, partial(send_reply, has_waited), report_loss)
+
+        self.large_reads.add_read(peer, request_id, owner, size_bytes, start_read)
 
     def add_preview(self, waiter: Waiter, delta: TextDelta) -> None:
         """A preview waits only to stay behind an earlier reply to `waiter`.
@@ -308,6 +325,7 @@ class CommitQueue:
     def take_transaction(self) -> Transaction:
         transaction = self.transaction
         self.transaction = Transaction(transaction.number + 1)
+        self.large_reads.start_reads()
         transaction.reads = self.reads.take()
         if self.tombstone_ranges:
             for program in transaction.programs.values():

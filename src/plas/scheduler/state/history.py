@@ -11,16 +11,9 @@ from plas.scheduler.state.entities import DecodedChain, Program
 from plas.scheduler.state.records import CallRecord, CallSummary
 
 MAX_PAGE_BYTES = 1 << 20
-RESULT_OVERHEAD_BYTES = 256
 
 decode_call = msgspec.msgpack.Decoder(Call).decode
 decode_summary = msgspec.msgpack.Decoder(CallSummary).decode
-
-
-def measure_result(result: Call) -> int:
-    """Return the approximate size of the encoded `result` in bytes."""
-    output_bytes = len(result.text) + len(result.tool_calls) + len(result.reasoning)
-    return RESULT_OVERHEAD_BYTES + output_bytes + len(result.response_id) + len(result.token_data)
 
 
 def get_text_bytes(call: CallRecord | CallSummary) -> int:
