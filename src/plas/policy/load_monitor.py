@@ -1,6 +1,7 @@
 """The policy's measurements of a shard's traffic, and the values that it derives from them."""
 
 import math
+from collections.abc import Iterator
 
 import msgspec
 
@@ -55,6 +56,9 @@ class LoadMonitor:
         self.admission = Admission(parameters.max_queue_load, drain_time_s, self.tenants)
         self.demand = DemandEstimator()
         self.next_measure_at = self._next_scale_at = -math.inf
+        self._is_measuring = False
+        self.measurement: Iterator[None] = iter(())
+        """The remaining steps of `measure_load`, which the owner takes. They need many tenants."""
         self._measured_at: float | None = None
         self._relaxation = 0.0
         self._batch_us = self._capacity_us = 0.0
@@ -106,11 +110,18 @@ class LoadMonitor:
 
     def measure_load(self, overflow_us: float, now: float) -> None:
         """`overflow_us` is the cost of promoting the bound calls that exceed their caches."""
-        elapsed_s = 0.0 if self._measured_at is None else now - self._measured_at
-        self._measured_at, self.next_measure_at = now, now + MEASURE_INTERVAL_S
+        self.next_measure_at = now + MEASURE_INTERVAL_S
+        if not self._is_measuring:
+            elapsed_s = 0.0 if self._measured_at is None else now - self._measured_at
+            self._measured_at, self._is_measuring = now, True
+            self.measurement = self._measure_in_steps(overflow_us, elapsed_s)
+            next(self.measurement, None)
+
+    def _measure_in_steps(self, overflow_us: float, elapsed_s: float) -> Iterator[None]:
         admission, parameters = self.admission, self._parameters
-        self.tenants.update(elapsed_s, overflow_us, self.scale.mean_us)
-        self.batch_tenants.update(elapsed_s, 0.0, self.scale.mean_us)
+        yield from self.tenants.update(elapsed_s, overflow_us, self.scale.mean_us)
+        yield from self.batch_tenants.update(elapsed_s, 0.0, self.scale.mean_us)
+        self._is_measuring = False
         decay = math.exp(-elapsed_s / HISTORY_S)
         self._batch_us *= decay
         self._capacity_us = decay * self._capacity_us + 1e6 * elapsed_s * admission.total_speed

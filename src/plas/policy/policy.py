@@ -284,6 +284,8 @@ class PlasPolicy:
             self._tenants.clear_pending_service()
         if now >= self._monitor.next_measure_at:
             self._measure_load(now)
+        else:
+            next(self._monitor.measurement, None)
 
     def get_worst_case_bound_s(self, prompt_tokens: int | None = None) -> float:
         prompt_tokens = prompt_tokens or self._limits.context_tokens

@@ -2,7 +2,7 @@
 
 import heapq
 import math
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from copy import copy
 from operator import attrgetter
 
@@ -17,6 +17,8 @@ RECENT_S = 60.0
 """The time constant of the measurements of the present load."""
 USAGE_S = 600.0
 """The time constant of the service that weights divide."""
+UPDATE_STEP_COUNT = 2000
+"""An `update` visits this many tenants per step."""
 MAX_SAVED_TENANTS = 64
 """A shard's next owner gets the measurements of this many tenants."""
 SHARE_S = 15.0
@@ -145,6 +147,46 @@ class LightestRejection:
         return self._tenant if is_lighter else None
 
 
+class _TenantSums(msgspec.Struct):
+    """What an `update` has found in the tenants that it has visited."""
+
+    load: TenantLoad = msgspec.field(default_factory=TenantLoad)
+    heaviest: Tenant | None = None
+    admitted_count: float = 0.0
+    admitted_usage: float = 0.0
+    usage_count: float = 0.0
+    usage_us: float = 0.0
+    weighted_us: float = 0.0
+    total_weight: float = 0.0
+    active_count: int = 0
+    weights: set[float] = set()
+
+    def add_tenants(self, tenants: list[Tenant]) -> None:
+        total, min_count = self.load, math.exp(-USAGE_S / RECENT_S)
+        max_usage = self.heaviest.compute_weighted_usage() if self.heaviest else -math.inf
+        for tenant in tenants:
+            load, weight, usage = (
+                tenant.load,
+                tenant.settings.weight,
+                tenant.compute_weighted_usage(),
+            )
+            total.backlog_us += load.backlog_us
+            total.growth_us += load.growth_us
+            total.pending_us += load.pending_us
+            total.foreground_us += load.foreground_us
+            total.rejected_us += load.rejected_us
+            if usage > max_usage:
+                self.heaviest, max_usage = tenant, usage
+            self.admitted_count += tenant.admitted_count
+            self.admitted_usage += tenant.admitted_count * usage
+            self.usage_count += tenant.usage_count
+            self.usage_us += tenant.usage_us
+            self.weighted_us += tenant.usage_us * weight
+            self.total_weight += weight if tenant.program_count else 0.0
+            self.active_count += tenant.program_count + tenant.admitted_count > min_count
+            self.weights.add(weight)
+
+
 class Tenants:
     def __init__(self) -> None:
         self.by_name: dict[str, Tenant] = {}
@@ -261,23 +303,42 @@ class Tenants:
         usage = tenant.compute_weighted_usage()
         return usage and usage / max(usage, self.mean_usage)
 
-    def update(self, elapsed_s: float, overflow_us: float, program_us: float) -> None:
+    def update(self, elapsed_s: float, overflow_us: float, program_us: float) -> Iterator[None]:
         """Age the measurements, forget idle tenants, and sum the loads of the rest.
 
         `overflow_us` is the cost of promoting the bound calls that exceed their engines' caches,
-        and `program_us` is the mean service of a program.
+        and `program_us` is the mean service of a program. This yields between its steps.
         """
         self._program_service_us = program_us
-        self.unmeasured_us = 0.0
+        self._recent_count *= math.exp(-elapsed_s / RECENT_S)
+        tenants, sums = list(self.by_name.values()), _TenantSums()
+        token_us = overflow_us and overflow_us / (
+            sum(map(attrgetter("bound_tokens"), tenants)) or 1
+        )
+        steps = [
+            tenants[start : start + UPDATE_STEP_COUNT]
+            for start in range(0, len(tenants), UPDATE_STEP_COUNT)
+        ]
+        for index, step in enumerate(steps):
+            if index:
+                yield
+            sums.add_tenants(self._age_tenants(step, elapsed_s, token_us))
+        self._apply_sums(sums)
+        for index, step in enumerate(steps):
+            if index:
+                yield
+            self._compare_weights(step, sums)
+
+    def _age_tenants(
+        self, tenants: list[Tenant], elapsed_s: float, token_us: float
+    ) -> list[Tenant]:
+        """Return those that are not forgotten."""
         share_decay, recent_decay, usage_decay, history_decay = (
             math.exp(-elapsed_s / duration_s)
             for duration_s in (SHARE_S, RECENT_S, USAGE_S, HISTORY_S)
         )
-        self._recent_count *= recent_decay
-        tenants = self.by_name.values()
-        token_us = overflow_us and overflow_us / (sum(t.bound_tokens for t in tenants) or 1)
-        self.total = total = TenantLoad()
-        for name, tenant in list(self.by_name.items()):
+        remaining = []
+        for tenant in tenants:
             load = tenant.load
             backlog_us = tenant.waiting_us + token_us * tenant.bound_tokens
             load.growth_us = recent_decay * load.growth_us + backlog_us - load.backlog_us
@@ -292,37 +353,30 @@ class Tenants:
             tenant.usage_us *= usage_decay
             tenant.usage_count *= usage_decay
             tenant.measured_waiting_us = tenant.waiting_us
-            has_history = tenant.usage_us + load.rejected_us > program_us / 2
+            has_history = tenant.usage_us + load.rejected_us > self._program_service_us / 2
             if tenant.program_count or has_history:
-                total.backlog_us += backlog_us
-                total.growth_us += load.growth_us
-                total.pending_us += load.pending_us
-                total.foreground_us += load.foreground_us
-                total.rejected_us += load.rejected_us
+                remaining.append(tenant)
             else:
-                del self.by_name[name]
-        self.admitted_count = sum(map(attrgetter("admitted_count"), tenants))
-        self._heaviest = heaviest = max(tenants, key=Tenant.compute_weighted_usage, default=None)
+                del self.by_name[tenant.name]
+        return remaining
+
+    def _apply_sums(self, sums: _TenantSums) -> None:
+        self.unmeasured_us = 0.0
+        self.total, self.admitted_count = sums.load, sums.admitted_count
+        self._heaviest = heaviest = sums.heaviest
         self._max_usage = heaviest.compute_weighted_usage() if heaviest else 0.0
         self.heaviest_load = copy(heaviest.load) if heaviest else TenantLoad()
-        usage_sum = sum(t.admitted_count * t.compute_weighted_usage() for t in tenants)
-        self.mean_usage = usage_sum / (self.admitted_count or 1)
-        self._usage_count = sum(map(attrgetter("usage_count"), tenants))
-        self._compare_weights()
+        self.mean_usage = sums.admitted_usage / (sums.admitted_count or 1)
+        self._usage_count, self._active_count = sums.usage_count, sums.active_count
+        self.total_weight = sums.total_weight or 1.0
+        self.has_weights = len(sums.weights) > 1
 
-    def _compare_weights(self) -> None:
-        tenants = self.by_name.values()
-        self.total_weight = sum(t.settings.weight for t in tenants if t.program_count) or 1.0
-        min_count = math.exp(-USAGE_S / RECENT_S)
-        self._active_count = sum(t.program_count + t.admitted_count > min_count for t in tenants)
-        self.has_weights = len({tenant.settings.weight for tenant in tenants}) > 1
-        usage_us = sum(map(attrgetter("usage_us"), tenants))
-        weighted_us = sum(tenant.usage_us * tenant.settings.weight for tenant in tenants)
+    def _compare_weights(self, tenants: list[Tenant], sums: _TenantSums) -> None:
         for tenant in tenants:
-            tenant.usage_share = tenant.usage_us / (usage_us or 1)
+            tenant.usage_share = tenant.usage_us / (sums.usage_us or 1)
             ratio = 1.0
-            if usage_us and self.has_weights:
-                ratio = tenant.settings.weight * usage_us / weighted_us
+            if sums.usage_us and self.has_weights:
+                ratio = tenant.settings.weight * sums.usage_us / sums.weighted_us
             tenant.relative_weight = min(max(ratio, 1 / MAX_WEIGHT_RATIO), MAX_WEIGHT_RATIO)
 
     def _estimate_program_us(self, tenant: Tenant) -> float:
