@@ -8,6 +8,7 @@ import argparse
 import asyncio
 import json
 import os
+import resource
 import signal
 import sys
 import tempfile
@@ -20,6 +21,7 @@ import aiohttp
 PLAS = str(Path(sys.executable).with_name("plas"))
 CALL_BODY = {"messages": [{"role": "user", "content": "a"}], "simulation": {"output_tokens": 3}}
 CONNECTION_COUNT = 64
+KILLED_ROLES = {"takeover": "scheduler", "gateway": "gateway", "host": "engine"}
 FAULT_DURATION_S = 15
 POLL_INTERVALS_S = {
     "/dashboard/overview": 0.2,
@@ -34,6 +36,7 @@ class Load:
         self._arguments, self._directory, self._session = arguments, directory, session
         self._outcomes = Counter()
         self._max_probe_s = 0.0
+        self._calls = []
 
     async def run(self):
         arguments = self._arguments
@@ -41,12 +44,13 @@ class Load:
             polls = [tasks.create_task(self._poll(*item)) for item in POLL_INTERVALS_S.items()]
             polls.append(tasks.create_task(self._probe()))
             await self._run_phase("create", self._map(self._create_program, arguments.programs))
+            await self._run_phase("open", self._open_calls(tasks))
             await self._run_phase("poll", asyncio.sleep(FAULT_DURATION_S))
             deletions = self._map(self._delete_program, arguments.programs // 2)
             await self._run_phase("delete", asyncio.gather(deletions, self._inject_faults()))
             await self._run_phase("recover", asyncio.sleep(FAULT_DURATION_S))
-            for poll in polls:
-                poll.cancel()
+            for task in polls + self._calls:
+                task.cancel()
 
     async def _run_phase(self, name, work):
         started_at = time.monotonic()
@@ -62,10 +66,23 @@ class Load:
 
     async def _send_request(self, label, method, path, tenant="t0", body=None):
         headers = {"X-Tenant-Id": tenant}
-        async with self._session.request(method, path, json=body, headers=headers) as response:
-            await response.read()
-        self._outcomes[f"{label} {response.status}"] += 1
-        return response.status
+        try:
+            async with self._session.request(method, path, json=body, headers=headers) as response:
+                await response.read()
+            status = response.status
+        except aiohttp.ClientError:
+            status = 0
+        self._outcomes[f"{label} {status}"] += 1
+        return status
+
+    async def _open_calls(self, tasks):
+        """Start chat requests without IDs, whose outputs outlast the run."""
+        for index in range(self._arguments.open_calls):
+            body = {"messages": [{"role": "user", "content": f"question {index}"}]}
+            body["simulation"] = {"output_tokens": 8000}
+            request = self._send_request("open", "POST", "/v1/chat/completions", "chat", body)
+            self._calls.append(tasks.create_task(request))
+            await asyncio.sleep(0.001)
 
     async def _map(self, function, count):
         indexes = iter(range(count))
@@ -105,9 +122,14 @@ class Load:
     async def _inject_faults(self):
         for fault in self._arguments.faults:
             await asyncio.sleep(1)
-            if fault == "takeover":
-                for process_id in self._list_process_ids("scheduler"):
+            print(f"{time.strftime('%T')} fault: {fault}", flush=True)
+            if fault in KILLED_ROLES:
+                for process_id in self._list_process_ids(KILLED_ROLES[fault]):
                     os.kill(process_id, signal.SIGKILL)
+                await asyncio.sleep(FAULT_DURATION_S)
+            elif fault == "disconnect":
+                for call in self._calls:
+                    call.cancel()
                 await asyncio.sleep(FAULT_DURATION_S)
             elif fault == "outage":
                 [process_id] = self._list_process_ids("store")
@@ -122,7 +144,7 @@ class Load:
 async def run_cluster(arguments, directory):
     options = ["--port=0", f"--data-dir={directory}", f"--parent-pid={os.getpid()}", "--shards=1"]
     options += ["--gateways=1", "--schedulers=2", "--engine-hosts=2", *arguments.up_options]
-    options.append(f"--engines={max(arguments.programs // 360, 64)}")
+    options.append(f"--engines={max(arguments.programs // 360, arguments.open_calls // 40, 64)}")
     cluster = await asyncio.create_subprocess_exec(PLAS, "up", *options, stdout=-1)
     try:
         url = (await cluster.stdout.readline()).decode().split()[1]
@@ -138,8 +160,11 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--programs", type=int, default=40_000)
     parser.add_argument("--tenants", type=int, default=25_000)
-    parser.add_argument("--faults", nargs="*", choices=("takeover", "outage", "resize"), default=[])
+    parser.add_argument("--open-calls", type=int, default=0)
+    faults = (*KILLED_ROLES, "disconnect", "outage", "resize")
+    parser.add_argument("--faults", nargs="*", choices=faults, default=[])
     arguments, arguments.up_options = parser.parse_known_args()
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with tempfile.TemporaryDirectory() as directory:
         asyncio.run(run_cluster(arguments, Path(directory, "data")))
 
