@@ -3,10 +3,12 @@
 import asyncio
 from unittest.mock import Mock
 
+import pytest
+
 from plas.bench.standalone import server
 from plas.engine.adapter import enrolment
 from plas.engine.host.poll_timer import PollTimer
-from plas.scheduler.server import driver
+from plas.scheduler.server import driver, first_calls
 from tests.fault_simulation.fleet.servers import ServerDeployment
 from tests.fault_simulation.test_resize_sessions import Session
 from tests.fault_simulation.test_stale_stores import Fleet, start_fleet
@@ -36,11 +38,22 @@ def run_turn(session, messages):
     return reply.received_at - reply.sent_at
 
 
-def test_first_call_waits_for_no_commit_interval_and_no_poll(start_fleet, monkeypatch):
+@pytest.fixture
+def session(start_fleet, monkeypatch):
     monkeypatch.setattr(driver, "choose_commit_interval_s", lambda *_: INTERVAL_S)
     monkeypatch.setattr(PollTimer, "is_imminent", lambda _timer: True)
     monkeypatch.setattr(server, "KvEventPublisher", lambda: Mock(endpoint="tcp://x:1"))
     monkeypatch.setattr(enrolment, "receive_kv_events", lambda *_: asyncio.sleep(0))
-    session, messages = Session(start_fleet(fleet_type=ServerFleet), "s", has_call_ids=False), []
-    durations_s = [run_turn(session, messages) for _ in range(4)]
-    assert max(durations_s) < INTERVAL_S / 4
+    return Session(start_fleet(fleet_type=ServerFleet), "s", has_call_ids=False)
+
+
+def test_first_call_waits_for_no_commit_interval_and_no_poll(session):
+    messages = []
+    assert max(run_turn(session, messages) for _ in range(4)) < INTERVAL_S / 4
+
+
+def test_first_call_waits_for_the_interval_while_the_store_is_slow(session):
+    session.fleet.processes["store-0"].disk_latency_s = 1.5 * first_calls.MAX_COMMIT_DURATION_S
+    messages = []
+    durations_s = [run_turn(session, messages) for _ in range(8)]
+    assert durations_s[-1] > INTERVAL_S

@@ -6,7 +6,7 @@ from collections import deque
 import pytest
 
 from plas.protocol import calls
-from plas.protocol.call_keys import build_successor_id, compute_call_digest
+from plas.protocol.call_keys import build_call_keys, build_successor_id, compute_call_digest
 from plas.protocol.engines import Dispatch
 from plas.protocol.routing import build_program_key
 from plas.protocol.sampling import Sampling
@@ -95,6 +95,14 @@ def test_lookup_at_a_hint_hides_no_copy_of_the_call(
     harness.commit()
     assert harness.replies[-2][-1].call.text == "done"
     assert harness.shard.counters.calls_admitted == 1
+
+
+def test_lookup_at_a_hint_is_discarded_if_a_resize_imports_its_call(harness):
+    successor_id = look_up_successor(harness, "c0")
+    key = build_program_key("t", "root~plas-1")
+    harness.shard._commits.add_call_keys(key, build_call_keys(key, [compute_call_digest("c0")]))
+    send_submit(harness, -2, successor_id, "c0", **SESSION_FIELDS)
+    assert harness.take_batch().reads
 
 
 def take_error_codes(harness):

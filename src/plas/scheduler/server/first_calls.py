@@ -15,6 +15,9 @@ from plas.scheduler.server.commit_timer import CommitTimer
 from plas.scheduler.server.pipeline import CommitPipeline
 from plas.scheduler.shard import Shard
 
+MAX_COMMIT_DURATION_S = 0.02
+"""A slower store can be saturated. Further lookups and smaller batches would then slow it more."""
+
 
 class FirstCalls:
     def __init__(
@@ -26,10 +29,13 @@ class FirstCalls:
         self._pipeline = pipeline
         self._timer = timer
 
+    def _is_active(self) -> bool:
+        return self.is_enabled and self._pipeline.commit_duration_s < MAX_COMMIT_DURATION_S
+
     def inspect_messages(self, messages: list[ToScheduler]) -> bool:
         """End the interval for a first call's result. Return whether a program can be starting."""
         has_new_program = False
-        for message in messages if self.is_enabled else ():
+        for message in messages if self._is_active() else ():
             if type(message) is Submit and (shard := self._shards.get(message.shard)):
                 key = build_program_key(message.tenant, message.program_id)
                 has_new_program |= key not in shard.programs.live
@@ -51,7 +57,7 @@ class FirstCalls:
 
     def continue_admission(self, shard: Shard) -> None:
         """Start the lookup for a new program, or the commit that admits one."""
-        if self.is_enabled:
+        if self._is_active():
             self._pipeline.start_lookup(shard, has_interval=False)
             if shard.admission.has_uncommitted_program():
                 self._timer.end_interval()
