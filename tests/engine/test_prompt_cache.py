@@ -16,6 +16,7 @@ from plas.engine.host.response_gate import ResponseGate
 from plas.protocol.engines import Abort, DropPrompts
 from plas.protocol.frames import CommandFrame
 from plas.protocol.settings import HOST_LEASE_S, Limits
+from plas.runtime.work_budget import WorkBudget
 from tests.engine.server_harness import Harness
 from tests.engine.test_group import build_dispatch
 
@@ -90,6 +91,7 @@ def test_aborted_request_is_freed_without_a_collection(list_uncollected):
             clock=SimpleNamespace(get_time=lambda: harness.now), response_gate=ResponseGate()
         )
         client = SimpleNamespace(stream_completion=stream_completion)
+        host.prompt_budget = WorkBudget(1 << 30)
         config = Mock(limits=Limits(), time_scale=1.0, secret="", auth=Mock(api_keys={}))
         fields = {"spec": engine.spec, "info": harness.info, "model": None}
         enrolment = Enrolment(host, config, client, **fields, stall_timeout_s=1.0)

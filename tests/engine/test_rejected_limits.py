@@ -13,6 +13,7 @@ from plas.engine.adapter.enrolment import BUDGET_OPTION, Enrolment
 from plas.engine.adapter.requests import Request
 from plas.engine.host.response_gate import ResponseGate
 from plas.protocol.settings import Limits
+from plas.runtime.work_budget import WorkBudget
 from tests.engine.helpers import TIMEOUT_S, build_request
 from tests.engine.mock_server import CONTEXT_TOKENS, MockServer
 from tests.engine.server_fleet import Fleet
@@ -101,6 +102,7 @@ def test_call_keeps_its_slot_while_the_server_counts_its_rejected_prompt():
         )
         reject = AsyncMock(side_effect=ServerError("maximum context length", 400))
         client = SimpleNamespace(stream_completion=reject, fetch=count_prompt)
+        host.prompt_budget = WorkBudget(1 << 30)
         config = Mock(limits=Limits(), time_scale=1.0, secret="", auth=Mock(api_keys={}))
         fields = {"spec": harness.engine.spec, "info": harness.info, "model": None}
         enrolment = Enrolment(host, config, client, **fields, stall_timeout_s=1.0)

@@ -70,7 +70,7 @@ def test_new_engine_takes_a_backlog_over_several_commits(harness, monkeypatch):
 
 
 def test_frame_has_a_limited_number_of_dispatches(harness, monkeypatch):
-    monkeypatch.setattr(hosts, "MAX_FRAME_DISPATCHES", MAX_COUNT)
+    monkeypatch.setattr(hosts, "MAX_FRAME_STARTS", MAX_COUNT)
     counts, send_frame = [], hosts.HostLinks._send_frame
 
     def count_and_send(links, link, commands, *arguments, **options):

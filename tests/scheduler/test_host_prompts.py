@@ -10,7 +10,8 @@ from weakref import WeakValueDictionary
 import msgspec
 import pytest
 
-from plas.engine.adapter.conversation import build_conversation
+from plas.engine.adapter import conversation
+from plas.engine.adapter.conversation import MERGED_ITEM_COUNT, build_conversation
 from plas.engine.adapter.prompt_loader import PromptLoader
 from plas.engine.host.prompt_cache import PromptCache
 from plas.protocol import calls
@@ -105,8 +106,9 @@ def test_prefix_of_a_fan_out_is_sent_and_held_once(harness, monkeypatch, cause):
     assert list(map(list_texts, prompts)) == [[*texts, item.call_id] for item in dispatches]
     assert len(prompts) == FAN_OUT and max(map(len, host.pages)) <= MAX_PAGE_PARTS
     assert sum(map(len, host.pages)) <= CHAIN_LENGTH + FAN_OUT + 1
-    items = {id(item) for prompt in prompts for item in prompt.shared_messages}
-    assert len(items) == len(texts) + FAN_OUT
+    sizes = {id(item): len(item) for prompt in prompts for item in prompt.shared_messages}
+    assert sum(sizes.values()) < 2 * prompts[0].message_bytes
+    assert prompts[0].item_count < 2 * MERGED_ITEM_COUNT
 
 
 def test_redispatch_of_fan_outs_decodes_each_chain_once(harness, monkeypatch):
@@ -144,6 +146,7 @@ def test_miss_of_a_host_needs_no_commit_if_the_shard_has_the_text(harness):
 def test_each_attempt_gets_its_whole_prompt_under_moves_and_evictions(harness, monkeypatch, seed):
     rng = random.Random(seed)
     monkeypatch.setattr(prompt_read, "MAX_PAGE_TEXT_BYTES", rng.choice([1, 8000, 1 << 20]))
+    monkeypatch.setattr(conversation, "MERGED_ITEM_COUNT", rng.choice([2, 5, 64]))
     harness.shard.prompt_cache.set_limit(rng.choice([0, 2000, 1 << 20]))
     harness.add_host(is_server=True)
     sizes = [1, 8000, 1 << 20]

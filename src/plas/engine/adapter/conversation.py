@@ -5,6 +5,7 @@ Messages, tools and options stay encoded, so the server gets every field in the 
 
 import functools
 from collections.abc import Callable
+from itertools import groupby
 from typing import Any, ParamSpec, TypeVar
 
 import msgspec
@@ -31,6 +32,9 @@ RENDERED_JSON_RATIO = 3
 POINTER_BYTES = 8
 ITEM_OVERHEAD_BYTES = 128
 """A `msgspec.Raw` and its bytes. A view in their place would count for the garbage collector."""
+MERGED_ITEM_COUNT = 64
+MAX_MERGED_ITEM_BYTES = 1024
+"""Small items are joined, because each attempt has lists of all, which the collector visits."""
 
 _P = ParamSpec("_P")
 _ResultT = TypeVar("_ResultT")
@@ -163,6 +167,8 @@ class AssembledPrompt(msgspec.Struct, gc=False):
     shared_messages: list[msgspec.Raw] = []
     """The first `item_count` are its `Conversation.messages`. An extension can append others."""
     item_count: int = 0
+    merged_count: int = 0
+    """So many items precede those that `_merge_small_items` has not seen."""
     tools: msgspec.Raw | None = None
     message_count: int = 0
     message_bytes: int = 0
@@ -197,6 +203,10 @@ def extend_prompt(base: AssembledPrompt, parts: list[PromptPart]) -> AssembledPr
         _append_content(prompt, decompress_content(part.content).strip())
         if part.output is not None:
             _append_output(prompt, part.output)
+        # An `adapted_prefix` depends on the identity of the items.
+        unmerged_count = len(prompt.shared_messages) - prompt.merged_count
+        if unmerged_count >= MERGED_ITEM_COUNT and not prompt.needs_adaptation:
+            _merge_small_items(prompt)
     prompt.item_count = len(prompt.shared_messages)
     if prompt.needs_adaptation:  # `adapted_prefix` gets a copy of the messages.
         prompt.new_bytes += prompt.new_bytes if base.needs_adaptation else prompt.message_bytes
@@ -229,6 +239,18 @@ def build_conversation(prompt: AssembledPrompt, options: bytes) -> Conversation:
 def _copy_messages(prompt: AssembledPrompt, item_count: int) -> None:
     prompt.shared_messages = prompt.shared_messages[:item_count]
     prompt.new_bytes += POINTER_BYTES * item_count
+
+
+def _merge_small_items(prompt: AssembledPrompt) -> None:
+    new_items = prompt.shared_messages[prompt.merged_count :]
+    _copy_messages(prompt, prompt.merged_count)
+    for is_small, items in groupby(new_items, lambda item: len(item) <= MAX_MERGED_ITEM_BYTES):
+        if is_small:
+            prompt.shared_messages.append(merged := msgspec.Raw(b",".join(items)))
+            prompt.new_bytes += len(merged) + ITEM_OVERHEAD_BYTES
+        else:
+            prompt.shared_messages += items
+    prompt.merged_count = len(prompt.shared_messages)
 
 
 def _append_content(prompt: AssembledPrompt, content: bytes) -> None:

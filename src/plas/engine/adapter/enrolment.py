@@ -34,7 +34,7 @@ from plas.engine.adapter.health import CircuitBreaker
 from plas.engine.adapter.kv_events import KvEvent
 from plas.engine.adapter.load_tracker import POLL_INTERVAL_S, LoadTracker
 from plas.engine.adapter.name_resolver import NameResolver
-from plas.engine.adapter.prompt_loader import PromptLoader
+from plas.engine.adapter.prompt_loader import REQUEST_COST_BYTES, PromptLoader
 from plas.engine.adapter.requests import Request, encode_request_pieces, find_repeated_prefill
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.server_load import ServerLoad
@@ -314,6 +314,8 @@ class Enrolment:
             self._end_operation(attempt_id, answer)
 
     async def _send_request(self, dispatch: Dispatch, request: Request) -> None:
+        # Sending a token takes about as long as decoding a byte.
+        await self._host.prompt_budget.reserve(REQUEST_COST_BYTES + dispatch.prompt_tokens)
         attempt_id, sent_at = dispatch.attempt_id, self._host.clock.get_time()
         try:
             answered_at = await self._stream_completion(dispatch, request)

@@ -21,9 +21,8 @@ from plas.protocol.engines import Dispatch
 
 PART_COST_BYTES = 8192
 """Decoding a small part takes about as long as this much text."""
-REQUEST_COST_BYTES = 32 << 10
-ITEM_COST_BYTES = 32
-"""These two stand for building and sending the request."""
+REQUEST_COST_BYTES = 16 << 10
+"""Likewise for the fixed costs of preparing a request, and for those of sending it."""
 
 _decode_parts = msgspec.msgpack.Decoder(list[PromptPart]).decode
 
@@ -46,9 +45,7 @@ class PromptLoader:
             prompt_id = pages[-1].base_id
             while pages:
                 parts = pages.pop().parts
-                cost_bytes = sum(map(_estimate_cost, parts), 1)
-                if not pages:
-                    cost_bytes += REQUEST_COST_BYTES + ITEM_COST_BYTES * prompt.item_count
+                cost_bytes = sum(map(_estimate_cost, parts), REQUEST_COST_BYTES)
                 await self._host.prompt_budget.reserve(cost_bytes)
                 prompt_id, prompt = self._add_parts(prompt_id, prompt, parts)
             return prompt

@@ -114,12 +114,15 @@ class ReportHandler:
     def handle_lost_hosts(self, links: list[HostLink], now: float) -> None:
         """Remove all of their engines before the first retry, which could otherwise go to one."""
         attempts: list[Attempt] = []
+        has_engines = any(link.engines for link in links)
         for link in links:
             attempts += list_lost_attempts(link)
             self._usage.expire_unreported_attempts(link.incarnation)
             for engine in link.engines.values():
                 self._stop_using(engine, now)
             link.engines.clear()
+        if has_engines and len(attempts) > MAX_LOST_ATTEMPTS_PER_TICK:
+            return  # Their removal has used the budget of this tick.
         # Short programs get the first choice of the remaining engines.
         attempts.sort(key=lambda attempt: attempt.program.record.attained_service_us)
         for attempt in attempts[:MAX_LOST_ATTEMPTS_PER_TICK]:

@@ -4,7 +4,7 @@ from collections.abc import Container, Mapping
 
 import msgspec
 
-from plas.protocol.engines import Dispatch, Finished, HostCommand
+from plas.protocol.engines import Dispatch, Finished, Grant, HostCommand
 from plas.protocol.frames import CommandFrame, Hello, PoolClaim, ReportFrame
 from plas.protocol.settings import (
     DISCONNECTED_HOST_TIMEOUT_S,
@@ -20,9 +20,9 @@ from plas.scheduler.state.streams import may_have_started_stream
 EPOCH_SHIFT = 40
 RESPONSIVE_HEARTBEAT_AGE_S = 1.0
 MAX_FRAME_PROMPT_BYTES = 16 << 20
-MAX_FRAME_DISPATCHES = 128
-"""A host handles each frame in one event."""
-MAX_LOST_ATTEMPTS_PER_TICK = 1536
+MAX_FRAME_STARTS = 128
+"""A host handles each frame in one event, and each `Dispatch` or `Grant` can start a request."""
+MAX_LOST_ATTEMPTS_PER_TICK = 1024
 
 
 class HostLink(msgspec.Struct, eq=False):
@@ -239,16 +239,18 @@ class HostLinks:
 def _split_commands(commands: list[HostCommand]) -> list[list[HostCommand]]:
     """Return at least one batch. Only a batch of one prompt exceeds `MAX_FRAME_PROMPT_BYTES`."""
     batches: list[list[HostCommand]] = [[]]
-    batch_bytes = dispatch_count = 0
+    batch_bytes = start_count = 0
     for command in commands:
-        if type(command) is Dispatch:
-            size_bytes = len(command.prompt) + len(command.prompt_parts)
+        if type(command) is Dispatch or type(command) is Grant:
+            size_bytes = 0
+            if type(command) is Dispatch:
+                size_bytes = len(command.prompt) + len(command.prompt_parts)
             is_full = batch_bytes and batch_bytes + size_bytes > MAX_FRAME_PROMPT_BYTES
-            if is_full or dispatch_count == MAX_FRAME_DISPATCHES:
+            if is_full or start_count == MAX_FRAME_STARTS:
                 batches.append([])
-                batch_bytes = dispatch_count = 0
+                batch_bytes = start_count = 0
             batch_bytes += size_bytes
-            dispatch_count += 1
+            start_count += 1
         batches[-1].append(command)
     return batches
 
