@@ -418,7 +418,7 @@ class Agent:
                         return None
                     raise error
                 key = self._record_submission(call, response, sent_at)
-                trace.call_id = key[-1]
+                trace.call_id, trace.responded_s = key[-1], progress.get_run_time_s()
                 async for chunk in response.content.iter_any():
                     chunks.append(chunk)
                     if b'{"content":' in chunk:

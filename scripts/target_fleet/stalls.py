@@ -10,6 +10,8 @@ STALL_LIMIT_S = 35
 LISTED_STALL_COUNT = 20
 FAILOVER_S = 15.0
 """A request that is sent this long after the loss cannot be dispatched to a lost host."""
+PROXY_RESEND_S = 20.0
+"""Until this long after the loss, a response is that of the first gateway that got the request."""
 
 
 class RequestTrace(msgspec.Struct, array_like=True, gc=False):
@@ -17,6 +19,8 @@ class RequestTrace(msgspec.Struct, array_like=True, gc=False):
     ended_s: float = math.inf
     outcome: str = "open"
     call_id: str = ""
+    responded_s: float = math.inf
+    """When the headers of its stream arrived."""
 
 
 class StallTrace(msgspec.Struct, array_like=True, gc=False):
@@ -42,9 +46,10 @@ def divide_stall(stall: StallTrace, loss_s: float) -> dict[str, float]:
     started_s = min(max(stall.started_s, loss_s), stall.ended_s)
     times_s = stall.attempt_times_s or (math.inf,) * 4
     queued_s, bound_s, sent_s, token_s = (min(max(t, started_s), stall.ended_s) for t in times_s)
-    runnable_s = queued_s
-    if (resent_s := stall.requests[-1].sent_s) > loss_s + FAILOVER_S:
-        runnable_s = min(queued_s, max(started_s, resent_s, times_s[-1] - stall.max_wait_s))
+    runnable_s, request = queued_s, stall.requests[-1]
+    if request.sent_s > loss_s + FAILOVER_S or request.responded_s < loss_s + PROXY_RESEND_S:
+        recovered_s = max(started_s, request.sent_s, loss_s + FAILOVER_S)
+        runnable_s = min(queued_s, max(recovered_s, times_s[-1] - stall.max_wait_s))
     return {
         "before_loss": started_s - stall.started_s,
         "outage": runnable_s - started_s + stall.ended_s - token_s,

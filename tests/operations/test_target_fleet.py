@@ -124,6 +124,14 @@ def test_stall_is_divided_among_its_causes(sent_s, attempt_times_s, expected_par
     assert list(divide_stall(stall, loss_s=100).values()) == expected_parts_s
 
 
+@pytest.mark.parametrize(("responded_s", "outage_s"), [(112, 13), (125, 38)])
+def test_wait_in_a_full_server_is_no_outage_if_the_gateway_has_survived(responded_s, outage_s):
+    request = RequestTrace(102, responded_s=responded_s)
+    stall = StallTrace(102, 141, [request], (140, 140, 140, 141), max_wait_s=39)
+    parts_s = divide_stall(stall, loss_s=100)
+    assert (parts_s["outage"], parts_s["returned_attempts"]) == (outage_s, 38 - outage_s)
+
+
 def test_proxy_passes_only_the_relay_path_to_the_relays():
     text = build_proxy_config(LAYOUT, 7002)
     frontend = text.partition("\nfrontend site\n")[2].partition("\nbackend ")[0]
