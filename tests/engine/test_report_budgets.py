@@ -1,5 +1,6 @@
 """A host sends results, snapshots and repeated output in bounded pieces."""
 
+import asyncio
 import random
 
 import msgspec
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from plas.engine.adapter.chunks import Choice, Chunk, Delta
 from plas.engine.adapter.conversation import assemble_conversation
 from plas.engine.host import group as group_module
+from plas.engine.host import result_spool
 from plas.engine.host.group import EngineGroup
 from plas.engine.host.result_window import WINDOW_BYTES, measure_finished
 from plas.engine.host.stream_repeats import MAX_REPEATED_BYTES
@@ -17,6 +19,7 @@ from plas.protocol.frames import CommandFrame
 from plas.protocol.sampling import Sampling
 from tests.engine import test_group
 from tests.engine.server_harness import PROMPT_PARTS, Harness, build_dispatch
+from tests.store.servers import wait_until
 
 
 class Owner:
@@ -127,3 +130,58 @@ def test_checkpoints_that_exceed_the_snapshot_follow_it(monkeypatch):
     assert [bool(item.text) for item in first[0].attempts] == [True, False, False]
     assert [(item.attempt_id, item.text_offset) for item, *_ in others] == [(1, 0), (2, 0)]
     assert all(item.text for item, *_ in others)
+
+
+def test_repeats_wait_for_a_congested_connection():
+    owner = Owner()
+    for attempt_id in range(2):
+        owner.start_call(attempt_id, MAX_REPEATED_BYTES)
+    owner.attach()
+    owner.send_commands(Stream(0, 0), Stream(0, 1))
+    owner.group.report_streams(0.1, is_congested=True)
+    assert owner.take_streamed_ids() == [0]
+
+
+@pytest.mark.parametrize("failing_function", [None, "_write_result", "_read_result"])
+def test_held_results_leave_the_memory_and_return_whole(monkeypatch, failing_function):
+    monkeypatch.setattr(result_spool, "MAX_RESIDENT_BYTES", WINDOW_BYTES)
+    owner, results, failures = Owner(), {}, []
+
+    def fail_on_disk(value):
+        failures.append(value)
+        if failing_function == "_read_result":
+            value.close()
+        raise OSError("the disk has failed")
+
+    def count_resident_results():
+        return sum(bool(result.text) for result in owner.group.results.values())
+
+    def acknowledge_results():
+        for result in owner.take_reports(Finished):
+            results[result.attempt_id] = result.outcome, len(result.text)
+            owner.send_commands(Acknowledge(0, result.attempt_id))
+        spool.check_groups()
+        return not owner.group.dispatches
+
+    async def run_outage():
+        task = asyncio.create_task(spool.run())
+        spool.check_groups()
+        await wait_until(
+            lambda: failures or count_resident_results() <= result_spool.RESTORED_COUNT + 2
+        )
+        owner.attach()
+        assert len(owner.frames[0].reports[0].attempts) == 20
+        await wait_until(acknowledge_results)
+        assert task.cancel()
+
+    if failing_function:
+        monkeypatch.setattr(result_spool, failing_function, fail_on_disk)
+    for attempt_id in range(20):
+        owner.start_call(attempt_id, WINDOW_BYTES + attempt_id, is_streaming=False)
+        owner.complete_call(attempt_id)
+    assert len(owner.take_reports(Finished)) == 1
+    spool = result_spool.ResultSpool(lambda: [owner.group], lambda: None)
+    asyncio.run(run_outage())
+    lost_ids = [key for key in range(20) if results[key] != ("completed", WINDOW_BYTES + key)]
+    assert len(lost_ids) == (len(failures) if failing_function == "_read_result" else 0)
+    assert all(results[key] == ("lost", 0) for key in lost_ids)

@@ -2,7 +2,7 @@
 
 import heapq
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 
 from msgspec.structs import replace
 
@@ -87,7 +87,8 @@ class EngineGroup:
         self._prompts = prompts or PromptCache(0)
         self.results: dict[int, Finished] = {}
         self.result_window = ResultWindow()
-        """Each of `results` has been offered to it."""
+        """Each of `results` has been offered to it, except those in `_taken_ids`."""
+        self._taken_ids: set[int] = set()
         self._repeats = StreamRepeats()
         self._streaming_engines: dict[int, int] = {}
         """The engine index of each streaming attempt in `dispatches`, by attempt ID."""
@@ -155,6 +156,26 @@ class EngineGroup:
 
     def add_report(self, report: HostReport) -> None:
         self._reports.append(report)
+
+    def take_held_result(self, excluded_ids: Container[int]) -> Finished | None:
+        """Keep only the totals of a large result that waits, until `return_taken_result`."""
+        if (result := self.result_window.find_last_large(excluded_ids)) is not None:
+            self.result_window.remove_result(result)
+            self._taken_ids.add(result.attempt_id)
+            self.results[result.attempt_id] = replace(
+                result, text="", reasoning="", tool_calls=b"", token_data=b""
+            )
+        return result
+
+    def return_taken_result(self, result: Finished) -> None:
+        if result.attempt_id in self._taken_ids:
+            self._add_result(result)
+
+    def discard_taken_result(self, attempt_id: int) -> None:
+        if attempt_id in self._taken_ids:
+            self._end_without_engine(
+                self.dispatches[attempt_id], "lost", "the result is unreadable"
+            )
 
     def list_running_ids(self, index: int) -> set[int]:
         """Return the IDs of the engine's unfinished attempts."""
@@ -280,9 +301,10 @@ class EngineGroup:
             self._scheduled_at[index] = engine.next_event_at
             heapq.heappush(self._events, (engine.next_event_at, index))
 
-    def report_streams(self, now: float) -> None:
-        """Report the new output of streaming attempts."""
-        self._repeats.start_interval()
+    def report_streams(self, now: float, is_congested: bool = False) -> None:
+        """Report the new output of streaming attempts. Repeats wait for a congested connection."""
+        if not is_congested:
+            self._repeats.start_interval()
         self._repeat_streams(now)
         if indexes := self.engines.keys() & self._streaming_engines.values():
             self._report_progress(sorted(indexes), now, 0.0, streaming_only=True)
@@ -335,11 +357,18 @@ class EngineGroup:
                 self.collect_reports(engine)
 
     def _add_result(self, result: Finished) -> None:
-        if (previous := self.results.get(result.attempt_id)) is not None:
-            self.result_window.remove_result(previous)
+        self._remove_result(result.attempt_id)
         self.results[result.attempt_id] = result
         if self.result_window.offer_result(result, not self.is_suspended):
             self._reports.append(result)
+
+    def _remove_result(self, attempt_id: int) -> bool:
+        result = self.results.pop(attempt_id, None)
+        if attempt_id in self._taken_ids:
+            self._taken_ids.remove(attempt_id)
+        elif result is not None:
+            self.result_window.remove_result(result)
+        return result is not None
 
     def _send_hello(self) -> None:
         self._send(Hello(self.shard, self._host, self._incarnation, self.generation))
@@ -391,7 +420,8 @@ class EngineGroup:
             attempts.append(progress)
         self.result_window = window = ResultWindow()
         for result in self.results.values():
-            is_sent = window.offer_result(result, not self.is_suspended)
+            is_taken = result.attempt_id in self._taken_ids
+            is_sent = not is_taken and window.offer_result(result, not self.is_suspended)
             attempts.append(result if is_sent else _describe_held_result(result))
         specs = [engine.spec for engine in self.engines.values()]
         frames.insert(0, [Snapshot(specs, sorted(self.draining), attempts), *self._shares.values()])
@@ -408,8 +438,7 @@ class EngineGroup:
 
     def _handle_command(self, command: HostCommand, now: float) -> None:
         if isinstance(command, Acknowledge):
-            if (result := self.results.pop(command.attempt_id, None)) is not None:
-                self.result_window.remove_result(result)
+            if self._remove_result(command.attempt_id):
                 self._prompts.mark_used(self.dispatches.pop(command.attempt_id))
                 self._streaming_engines.pop(command.attempt_id, None)
             return

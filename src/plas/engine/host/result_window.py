@@ -1,7 +1,7 @@
 """Flow control for results: while a shard's store is behind, they wait on their engine host."""
 
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 
 from plas.protocol.engines import Finished
 
@@ -60,6 +60,10 @@ class ResultWindow:
                     break
                 self.held_bytes -= size_bytes
                 yield window.held_results.popitem(last=False)[1]
+
+    def find_last_large(self, excluded_ids: Container[int]) -> Finished | None:
+        results = reversed(self._large.held_results.values())
+        return next((item for item in results if item.attempt_id not in excluded_ids), None)
 
     def remove_result(self, result: Finished) -> None:
         """Forget `result`, which has been offered."""

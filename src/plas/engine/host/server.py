@@ -20,6 +20,7 @@ from plas.engine.host.ledger import LEDGER_INTERVAL_S, Ledger
 from plas.engine.host.poll_timer import Poll, PollTimer, select_slice
 from plas.engine.host.prompt_cache import ProgramPrompts, PromptCache
 from plas.engine.host.response_gate import ResponseGate
+from plas.engine.host.result_spool import ResultSpool
 from plas.engine.interface import Engine, ShareableEngine, SuspectableEngine
 from plas.protocol.calls import AnyReply, GetPrompt, Prompt
 from plas.protocol.engines import Dispatch, PromptCounted
@@ -84,6 +85,7 @@ class EngineHost:
         self._attachments = Attachments(name, cell, self._create_group)
         self._groups: dict[ShardAddress, EngineGroup] = {}
         """The groups that send heartbeats."""
+        self._spool = ResultSpool(lambda: self._groups.values(), self._schedule_flush)
         self._ledger = None
         if ledger_directory:
             self._ledger = Ledger(ledger_directory, name, self._incarnation, self.clock)
@@ -98,6 +100,7 @@ class EngineHost:
             self._repeat_job(LEDGER_INTERVAL_S, self._write_ledger),
             self._report_streams(),
             self._links.run(),
+            self._spool.run(),
         ]
         tasks = list(map(asyncio.create_task, jobs))
         try:
@@ -371,6 +374,7 @@ class EngineHost:
             group.advance(now)
         for group in groups:  # A shared engine reports to every group that has it.
             group.flush(now)
+        self._spool.check_groups()
         if groups:
             self._alarm.bring_forward(min(group.next_event_at for group in groups))
 
@@ -388,8 +392,10 @@ class EngineHost:
             else:
                 await self._has_commands.wait()
                 await asyncio.sleep(STREAM_INTERVAL_S / 2)  # The mean wait on a busy host.
-            for group in self._groups.values():
-                group.report_streams(self.clock.get_time())
+            for shard, group in self._groups.items():
+                connection = self._links.get_connection(shard)
+                is_congested = connection is not None and connection.is_congested()
+                group.report_streams(self.clock.get_time(), is_congested)
             self._schedule_flush()
 
     def _write_ledger(self, now: float) -> None:
