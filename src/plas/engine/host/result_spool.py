@@ -104,7 +104,7 @@ class ResultSpool:
             restored_ids.add(attempt_id)
             self._return_result(group, result)
         if not files:
-            del self._files[group], self._restored_ids[group]
+            del self._files[group]
         self._has_work.set()
 
     def _return_result(self, group: EngineGroup, result: Finished) -> None:
