@@ -3,6 +3,7 @@
 import pytest
 
 from plas.gateway import large_bodies
+from plas.gateway.compatible import sender
 from plas.gateway.compatible.prompt_pages import PromptPages
 from plas.gateway.compatible.responses_chain import decode_parent
 from plas.scheduler.core import lifecycle, submission
@@ -14,6 +15,7 @@ from tests.fault_simulation.test_stale_stores import start_fleet
 __all__ = ["start_fleet"]
 
 TOOLS = [{"type": "function", "name": "run", "parameters": {"type": "object"}}]
+HEADERS = {"x-tenant-id": "tenant"}
 BODY = {"input": "a" * 10_000, "max_output_tokens": 4}
 
 
@@ -22,7 +24,7 @@ def send_turns(fleet, bodies):
     responses = []
     for body in bodies:
         parent = {"previous_response_id": responses[-1].body["id"]} if responses else {}
-        task = start_request(fleet, Request("POST", "/v1/responses", {}, BODY | body | parent))
+        task = start_request(fleet, Request("POST", "/v1/responses", HEADERS, BODY | body | parent))
         fleet.simulation.run_until(task.done, 120, "no reply")
         responses.append(task.result())
         if responses[-1].status != 200:
@@ -70,11 +72,37 @@ def test_copy_in_pages_equals_one_in_one_piece(start_fleet, monkeypatch):
 def test_large_copies_share_the_rate_of_their_tenant(start_fleet, monkeypatch):
     monkeypatch.setattr(large_bodies, "MAX_UNPACED_BYTES", 15_000)
     monkeypatch.setattr(large_bodies, "TENANT_BYTES_PER_S", 1200)
-    fleet = start_fleet()
+    fleet, tenants, reserve_copy = start_fleet(), [], sender.reserve_copy
+
+    def record_tenant(gateway, exchange, text_bytes):
+        try:
+            return reserve_copy(gateway, exchange, text_bytes)
+        finally:
+            tenants.append(exchange.tenant)
+
+    monkeypatch.setattr(sender, "reserve_copy", record_tenant)
     parent_id = send_turns(fleet, [{}, {}])[-1].body["id"]
     bodies = [BODY | {"previous_response_id": parent_id, "instructions": name} for name in "abc"]
-    tasks = [start_request(fleet, Request("POST", "/v1/responses", {}, body)) for body in bodies]
+    tasks = [start_request(fleet, Request("POST", "/v1/responses", HEADERS, b)) for b in bodies]
     fleet.simulation.run_for(10)
     assert sum(task.done() for task in tasks) == 2
+    assert tenants == ["tenant"] * 3
     fleet.simulation.run_until(lambda: all(task.done() for task in tasks), 120, "no reply")
     assert sorted(task.result().error_code or "" for task in tasks) == ["", "", "too_many_uploads"]
+
+
+def test_large_bodies_and_copies_are_translated_outside_the_event_loop(start_fleet, monkeypatch):
+    monkeypatch.setattr(sender, "MAX_INLINE_BYTES", 15_000)
+    sizes, translate_in_thread = [], sender.translate_in_thread
+
+    def record_size(gateway, exchange, size_bytes, translate):
+        sizes.append(size_bytes // 10_000)
+        return translate_in_thread(gateway, exchange, size_bytes, translate)
+
+    monkeypatch.setattr(sender, "translate_in_thread", record_size)
+    large = {"input": "a" * 20_000}
+    bodies = [large, {"instructions": "new"}, large | {"temperature": "invalid"}]
+    responses = send_turns(start_fleet(), bodies)
+    assert [response.status for response in responses] == [200, 200, 400]
+    assert responses[1].body["usage"]["input_tokens"] > 30_000 // 4
+    assert sizes == [2, 2, 3, 2]

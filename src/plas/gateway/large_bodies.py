@@ -7,7 +7,8 @@ import asyncio
 import re
 import time
 from collections.abc import Callable, Coroutine
-from typing import Any
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
 
 import stringzilla
 
@@ -16,6 +17,8 @@ from plas.gateway.http.exchange import Exchange, HttpError, build_body_size_erro
 from plas.gateway.http.router import Handler
 from plas.protocol.segments import BYTES_PER_TOKEN, find_context_overflow
 
+MAX_INLINE_BYTES = 4 * 1024 * 1024
+"""Translating this much takes about 50 ms, so a worker thread gets every larger prompt."""
 MAX_UNPACED_BYTES = 8 * 1024 * 1024
 TENANT_BYTES_PER_S = 16 * 1024 * 1024
 MAX_DELAY_S = 20.0
@@ -28,6 +31,10 @@ MIN_VALUE_LIMIT = 1 << 20
 _DELIMITER_TABLE = bytes(byte in b",[{" for byte in range(256))
 # Any letter of the key can be a Unicode escape.
 _find_arguments = re.compile(rb'"[arguments\\0-9A-Fbcdf]{9,54}+"\s*+:\s*+"([^"]*)').findall
+# Each further thread would take another share of the interpreter's lock from the event loop.
+_executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="translation")
+
+T = TypeVar("T")
 
 
 class DenseBodyError(HttpError):
@@ -81,6 +88,17 @@ class LargeBodyPacer:
             await coroutine
 
 
+async def translate_in_thread(
+    gateway: Gateway, exchange: Exchange, size_bytes: int, translate: Callable[[], T]
+) -> T:
+    """`translate` must change no state that other requests share."""
+    gateway.server.add_buffered_bytes(exchange.uploader, size_bytes)
+    try:
+        return await asyncio.get_running_loop().run_in_executor(_executor, translate)
+    finally:
+        gateway.server.add_buffered_bytes(exchange.uploader, -size_bytes)
+
+
 def reserve_copy(gateway: Gateway, exchange: Exchange, text_bytes: int) -> float:
     """Return the delay before the copy of a stored conversation, which costs as much as a body."""
     if text_bytes <= MAX_UNPACED_BYTES:
@@ -92,7 +110,7 @@ def _reserve_time(
     gateway: Gateway, exchange: Exchange, cost_bytes: int, max_delay_s: float
 ) -> float:
     """Return the delay after which the tenant's rate allows `cost_bytes`."""
-    tenant, now = gateway.authenticator.get_tenant(exchange), time.monotonic()
+    tenant, now = exchange.tenant, time.monotonic()
     start_times = {key: at for key, at in gateway.next_upload_times.items() if at > now}
     gateway.next_upload_times = start_times
     delay_s = start_times.get(tenant, now) - now

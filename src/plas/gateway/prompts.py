@@ -5,6 +5,7 @@ the last assistant message were the prompt of an earlier call, so they are only 
 bytes, into a key by which the scheduler finds that call. The gateway keeps no state for this.
 """
 
+import threading
 from collections.abc import Sequence
 from hashlib import sha256
 
@@ -60,6 +61,14 @@ _msgpack_encoder = msgspec.msgpack.Encoder()
 
 NO_TOOLS_MESSAGE = _json_encoder.encode({"role": TOOLS_ROLE, "content": []})
 """This message withdraws the tools of the parent's prompt."""
+
+
+class _ThreadState(threading.local):
+    def __init__(self) -> None:
+        self.compressor = zstandard.ZstdCompressor(COMPRESSION_LEVEL)
+
+
+_thread_state = _ThreadState()
 
 
 class PromptKeys(msgspec.Struct, gc=False):
@@ -169,7 +178,6 @@ class PromptEncoder:
         self._context_tokens = limits.context_tokens
         self._is_private = is_private
         self._min_compressed_bytes = min_compressed_bytes
-        self._compressor = zstandard.ZstdCompressor(COMPRESSION_LEVEL)
 
     def build_submit(
         self, tenant: str, program_id: str, call_id: str, call: CallInput, is_incremental: bool
@@ -219,7 +227,7 @@ class PromptEncoder:
     def compress_content(self, content: bytes) -> bytes:
         """This pays only for stored text: it costs four times as much as sending the text."""
         is_short = len(content) < self._min_compressed_bytes
-        return content if is_short else self._compressor.compress(content)
+        return content if is_short else _thread_state.compressor.compress(content)
 
     def _compute_keys(self, call: CallInput, start: int) -> PromptKeys:
         tools, separator, salt = call.tools_message, call.separator, KEY_SALTS[call.retains_prompt]

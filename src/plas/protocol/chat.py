@@ -4,6 +4,7 @@ Gateways and engines share this mapping, so an assistant message that echoes an 
 segment under which the engine cached that output.
 """
 
+from collections.abc import Callable
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -71,9 +72,9 @@ def measure_content(content: bytes) -> int:
     return zstandard.frame_content_size(content) if is_compressed else len(content)
 
 
-def decompress_content(content: bytes) -> bytes:
-    """Return the JSON array of a `Submit.content`."""
-    return _decompress(content) if content.startswith(zstandard.FRAME_HEADER) else content
+def decompress_content(content: bytes, decompress: Callable[[bytes], bytes] = _decompress) -> bytes:
+    """Return the JSON array of a `Submit.content`. Only one thread may use the default."""
+    return decompress(content) if content.startswith(zstandard.FRAME_HEADER) else content
 
 
 def decode_tool_calls(tool_calls: bytes) -> list[ToolCall]:

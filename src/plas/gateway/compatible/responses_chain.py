@@ -6,6 +6,7 @@ import sys
 from functools import partial
 
 import msgspec
+import zstandard
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from plas.gateway.compatible.content import append_reasoning
@@ -196,7 +197,9 @@ def _decode_response_id(
 def find_tools_message(parts: list[PromptPart]) -> bytes:
     """Return the last tools message of a stored prompt. Only a part's first message can be one."""
     for part in reversed(parts):
-        messages = _raw_messages_decoder.decode(decompress_content(part.content))
+        messages = _raw_messages_decoder.decode(
+            decompress_content(part.content, zstandard.decompress)
+        )
         if messages and decode_message(messages, 0).role == TOOLS_ROLE:
             return bytes(messages[0])
     return NO_TOOLS_MESSAGE
@@ -219,7 +222,7 @@ def _copy_prompt(
 ) -> CallInput:
     messages: list[ChatMessage] = []
     for part in parts:
-        content = decompress_content(part.content)
+        content = decompress_content(part.content, zstandard.decompress)
         stored_messages = decode_json(
             _messages_decoder, content, "prompt of `previous_response_id`"
         )

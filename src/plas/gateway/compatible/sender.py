@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from functools import partial
 from math import inf
-from typing import NoReturn
+from typing import NoReturn, TypeVar
 
 from msgspec.structs import replace
 
@@ -31,7 +31,12 @@ from plas.gateway.identifiers import (
     find_header_id,
     generate_call_id,
 )
-from plas.gateway.large_bodies import is_too_dense, reserve_copy
+from plas.gateway.large_bodies import (
+    MAX_INLINE_BYTES,
+    is_too_dense,
+    reserve_copy,
+    translate_in_thread,
+)
 from plas.gateway.pending import Resubmitter
 from plas.gateway.prompts import PromptEncoder, encode_whole_prompt
 from plas.gateway.steps import Resume, Steps
@@ -47,6 +52,8 @@ from plas.protocol.calls import GetCall, Submit, Wait
 from plas.protocol.routing import SUCCESSOR_SEPARATOR
 
 OUTAGE_CHECK_INTERVAL_S = 0.5
+
+T = TypeVar("T")
 
 
 class CompletionSender(CallSender):
@@ -130,11 +137,33 @@ class CompletionSender(CallSender):
         """Decode `data`, after reading the stored items that it refers to."""
         while True:
             try:
-                return decode(self.gateway.prompts, data, history, is_whole)
+                arguments = self.gateway.prompts, data, history, is_whole
+                return (yield from self.run_translation(len(data), decode, *arguments))
             except MissingInputError as error:
                 load_input = partial(self.start_task, error.load_input)
             if load_error := (yield load_input):
                 raise load_error
+
+    def run_translation(
+        self, size_bytes: int, translate: Callable[..., T], *arguments: object
+    ) -> Steps[T]:
+        """Call `translate`, whose time grows with `size_bytes`, without a stall of the gateway."""
+        if size_bytes <= MAX_INLINE_BYTES:
+            return translate(*arguments)
+        results: list[T] = []
+        errors: list[Exception] = []
+
+        def store_outcome() -> None:
+            try:
+                results.append(translate(*arguments))
+            except Exception as error:
+                errors.append(error)
+
+        run = partial(translate_in_thread, self.gateway, self.exchange, size_bytes, store_outcome)
+        yield partial(self._start_wait, run)
+        if errors:
+            raise errors.pop()  # In the list, it would form a cycle that holds the body.
+        return results.pop()
 
     def compute_body_macs(self) -> Steps[list[bytes]]:
         request = yield from self.translate(self.decode, self.body)
@@ -181,11 +210,20 @@ class CompletionSender(CallSender):
             pages.add_page(page)
             delay_s = reserve_copy(self.gateway, self.exchange, page.text_bytes)
             if delay_s:
-                yield partial(self._start_delay, delay_s)
+                yield partial(self._start_wait, partial(asyncio.sleep, delay_s))
         return pages.join_pages()
 
-    def _start_delay(self, delay_s: float, resume: Resume) -> None:
-        self.start_task(partial(asyncio.sleep, delay_s), resume)
+    def _start_wait(self, wait: Callable[[], Awaitable[None]], resume: Resume) -> None:
+        def resume_stream(outcome: object) -> None:
+            try:
+                resume(outcome)
+            except HttpError as error:
+                if not self.exchange.status:
+                    raise
+                # The wait for its parent has started the stream.
+                self.exchange.end_stream(self.identity.renderer.render_stream_error(error))
+
+        self.start_task(wait, resume_stream)
         if not self.has_generated_id:  # The call outlives its client.
             self.exchange.on_disconnect = None
 

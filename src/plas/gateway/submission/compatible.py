@@ -43,8 +43,8 @@ from plas.protocol.call_keys import (
     get_root,
     is_generated_call_id,
 )
-from plas.protocol.calls import Error, Submit
-from plas.protocol.chat import ChatMessage
+from plas.protocol.calls import Error, PromptPart, Submit
+from plas.protocol.chat import ChatMessage, measure_content
 
 FULL_PROGRAM_RETRY_AFTER_S = 1.0
 FORMER_ROOT_WINDOW_S = 3600.0
@@ -212,13 +212,16 @@ class Submission(CompletionSender):
                 request = yield from self.translate(self.decode, data, history)
                 # A shard rejects an unknown model before it looks for the history.
                 if request.identity.model != DEFAULT_MODEL or not has_model_field(history):
-                    return request, self._build_submit(request, data)
+                    return request, (yield from self._encode_request(request, data))
         request = yield from self.translate(self.decode, self.body)
-        return request, self._build_submit(request, self.body)
+        return request, (yield from self._encode_request(request, self.body))
 
-    def _build_submit(
+    def _encode_request(
         self, request: CompletionRequest, data: bytes, is_whole: bool = False
-    ) -> Submit:
+    ) -> Steps[Submit]:
+        return self.run_translation(len(data), self._build_submit, request, data, is_whole)
+
+    def _build_submit(self, request: CompletionRequest, data: bytes, is_whole: bool) -> Submit:
         """`data` is the body, or the part of it that the key of the prompt does not cover."""
         if request.rejection is not None:
             raise request.rejection
@@ -372,13 +375,17 @@ class Submission(CompletionSender):
             raise self.convert_error(prompt)
         # The copy has no `parent`, from which a shard would take the model.
         self.model_name = self.model_name or prompt.model_name
-        call = parent.copy_prompt(prompt.parts)
-        whole = self.gateway.prompts.build_submit(self.tenant, "", "", call, is_incremental=False)
+        size_bytes = len(self.body) + sum(measure_content(part.content) for part in prompt.parts)
+        whole = yield from self.run_translation(size_bytes, self._encode_copy, parent, prompt.parts)
         return replace(submit, **_get_prompt_fields(whole))
+
+    def _encode_copy(self, parent: Parent, parts: list[PromptPart]) -> Submit:
+        call = parent.copy_prompt(parts)
+        return self.gateway.prompts.build_submit(self.tenant, "", "", call, is_incremental=False)
 
     def _add_whole_prompt(self, submit: Submit) -> Steps[Submit]:
         request = yield from self.translate(self.decode, self.body, is_whole=True)
-        whole = self._build_submit(request, self.body, is_whole=True)
+        whole = yield from self._encode_request(request, self.body, is_whole=True)
         if whole.prompt_key != submit.prompt_key:
             # The guessed history has covered other fields of the body, such as `stream`.
             yield from self._look_up_and_submit(request, whole)
