@@ -21,6 +21,7 @@ from plas.gateway.compatible.tool_cache import expire_translations
 from plas.gateway.context import HEALTH_PATH, Gateway
 from plas.gateway.errors import build_unavailable_error
 from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.http.socket_exchange import SocketExchange
 from plas.gateway.http.stalls import StallDetector
 from plas.gateway.identifiers import CHAT_PATH, MESSAGES_PATH, RESPONSES_PATH, TEXT_PATH
 from plas.gateway.large_bodies import LargeBodyPacer
@@ -91,7 +92,10 @@ def check_health(gateway: Gateway, exchange: Exchange) -> None:
     if not any(map(directory.reaches_owner, directory.owners)):
         message = f"this gateway reaches no shard owner of cell {gateway.cell}"
         raise HttpError(503, "shards_unavailable", message, retry_after_s=1.0)
+    connection = exchange.connection if isinstance(exchange, SocketExchange) else None
     exchange.respond(200, b'{"status":"ok"}')
+    if connection is not None:
+        connection.skip_linger()  # Each proxy connects twice a second, and its close is a wakeup.
 
 
 async def listen(gateway: Gateway, addresses: Sequence[str], reuse_port: bool = False) -> list[int]:

@@ -4,7 +4,6 @@ import contextlib
 import re
 
 import msgspec
-from prometheus_client.parser import text_string_to_metric_families
 
 from plas.engine.adapter.client import ServerClient, ServerError
 from plas.engine.adapter.server_info import ServerKind
@@ -20,7 +19,9 @@ VLLM_PREEMPTIONS = "vllm:num_preemptions_total"
 VLLM_WAITING_BY_REASON = "vllm:num_requests_waiting_by_reason"
 
 _VLLM_PREFIXES = "|".join((*VLLM_METRIC_NAMES, VLLM_CACHE_USAGE, VLLM_PREEMPTIONS))
-_find_vllm_lines = re.compile(rf"\n(?:{_VLLM_PREFIXES})[^\r\n]*".encode()).findall
+_find_vllm_samples = re.compile(rf"\n((?:{_VLLM_PREFIXES})\w*)(.*}}|) +(\S+)".encode()).findall
+"""Returns names, labels and values. A general parser takes longer than the request does."""
+_search_deferred_label = re.compile(rb'[{,] *reason="deferred"').search
 
 
 class _SglangRank(msgspec.Struct):
@@ -65,12 +66,11 @@ async def fetch_load(client: ServerClient, kind: ServerKind, open_count: int) ->
 
 
 def _parse_vllm_metrics(body: bytes) -> ServerLoad:
-    lines = b"".join(_find_vllm_lines(b"\n" + body)).decode()
     totals: dict[str, float] = {}
-    for family in text_string_to_metric_families(lines):
-        for sample in family.samples:
-            if sample.name != VLLM_WAITING_BY_REASON or sample.labels.get("reason") == "deferred":
-                totals[sample.name] = totals.get(sample.name, 0) + sample.value
+    for encoded_name, labels, value in _find_vllm_samples(b"\n" + body):
+        name = encoded_name.decode()
+        if name != VLLM_WAITING_BY_REASON or _search_deferred_label(labels):
+            totals[name] = totals.get(name, 0) + float(value)
     running_count, waiting_count, output_tokens = (int(totals[name]) for name in VLLM_METRIC_NAMES)
     used_cache_ppm = min(round(1e6 * totals.get(VLLM_CACHE_USAGE, 0)), 1 << 40)
     return ServerLoad(

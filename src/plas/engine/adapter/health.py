@@ -41,6 +41,7 @@ from plas.engine.adapter.timeouts import (
     is_stalled,
     list_late_streams,
 )
+from plas.engine.host.poll_timer import compute_tick_delay_s
 from plas.engine.host.server import EngineHost
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S, STARTED_STREAM_TIMEOUT_S
 from plas.runtime.timers import compute_aligned_delay_s
@@ -191,9 +192,10 @@ class CircuitBreaker:
 
     async def _wait_for_interval(self) -> None:
         """Return early after a failure. Idle servers are probed in the wakeups for heartbeats."""
-        delay_s = PROBE_INTERVAL_S
         if is_idle := not (self._requests.by_attempt or self._engine.is_suspected):
             delay_s = compute_aligned_delay_s(IDLE_PROBE_INTERVAL_S, HEARTBEAT_INTERVAL_S)
+        else:
+            delay_s = compute_tick_delay_s(PROBE_INTERVAL_S)
         try:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(delay_s) as timeout:

@@ -11,6 +11,8 @@ from plas.engine.adapter.open_requests import OpenRequests
 from plas.protocol.engines import EngineSpec, EngineStatus
 
 UNSHARED_RATIO_TOLERANCE = 0.1
+CONFIDENCE_TOLERANCE = 0.02
+"""Each sample changes the confidence, and each new spec makes a shard recompute all costs."""
 
 
 class StatusReporter:
@@ -40,7 +42,8 @@ class StatusReporter:
         confidence, tiers = calibration.get_confidence(), requests.cache.tiers.estimate
         if (
             previous is None
-            or (slot_count, confidence) != (spec.max_num_seqs, spec.confidence)
+            or slot_count != spec.max_num_seqs
+            or not math.isclose(confidence, spec.confidence, rel_tol=CONFIDENCE_TOLERANCE)
             or calibration.cost_model is not spec.cost_model
             or self.variants is not spec.variants
             or tiers is not spec.tiers

@@ -9,6 +9,7 @@ import msgspec
 import zmq
 
 from plas.engine.adapter.kv_events import KvEvent, KvEventBatch
+from plas.engine.host.poll_timer import compute_tick_delay_s
 
 POLL_INTERVAL_S = 0.25
 """vLLM publishes once per step. Reading several batches at a time saves a wakeup for each."""
@@ -60,7 +61,7 @@ async def _read_events(endpoint: str, deliver: Callable[[list[KvEvent] | None], 
         socket.connect(endpoint)
         expected_number = empty_poll_count = 0
         while True:
-            await asyncio.sleep(POLL_INTERVAL_S)
+            await asyncio.sleep(compute_tick_delay_s(POLL_INTERVAL_S))
             if empty_poll_count >= MAX_EMPTY_POLL_COUNT:
                 await _wait_for_message(socket)
             events: list[KvEvent] = []

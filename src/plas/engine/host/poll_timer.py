@@ -5,14 +5,23 @@ import math
 import time
 from collections.abc import Callable
 
+from plas.runtime.timers import compute_aligned_delay_s
+
 POLL_INTERVAL_S = 0.115
 """Wall seconds. Each read costs every node on its path, and gaps should stay within 130 ms."""
 SLICE_COUNT = 10
 """One slice blocks the event loop, and then each gateway, for only a few milliseconds."""
 TICK_S = POLL_INTERVAL_S / SLICE_COUNT
+TICKS_PER_TIMER_GRID = 4
+"""The timers of several servers then run together, with warm caches, for about a millisecond."""
 
 Poll = Callable[[], bool]
 """Returns whether it is needed again."""
+
+
+def compute_tick_delay_s(delay_s: float) -> float:
+    """Return about `delay_s`, so that the timer of a busy server needs no wakeup of its own."""
+    return compute_aligned_delay_s(delay_s, TICKS_PER_TIMER_GRID * TICK_S)
 
 
 def select_slice(engine_index: int, shard: int, shard_count: int) -> int:

@@ -204,6 +204,11 @@ class HttpConnection(asyncio.Protocol):
         if not (self.expects_request() or self.has_open_request() or has_output):
             self._transport.close()
 
+    def skip_linger(self) -> None:
+        """If the last response has been written, close without waiting for the client's close."""
+        if self._parser is None and not (self._is_blocked or self._upgraded_protocol):
+            self._transport.close()
+
     def expects_request(self) -> bool:
         return self._parser is not None and time.monotonic() < self._reuse_deadline
 

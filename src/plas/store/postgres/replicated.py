@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import time
 from contextlib import closing, suppress
 from typing import TypeVar
 
@@ -27,6 +28,8 @@ from plas.store.postgres.replication import (
 
 T = TypeVar("T")
 
+SIZE_INTERVAL_S = 10.0
+"""The primary visits every file of the database for its size, and each scheduler asks."""
 TOAST_REINDEX_WINDOW_S = 10.0
 """For this long, a second member's missing TOAST chunk is attributed to its index."""
 
@@ -46,6 +49,8 @@ class ReplicatedStore(PostgresStore):
         super().__init__(build_client_url(config, cell, authority_path), cell, password)
         self._members = get_members(config, cell)
         self._credentials = build_credentials(config, cell)
+        self._size_bytes: int | None = None
+        self._size_expires_at = 0.0
         self._pool.report_damage = self._report_damage
 
     async def acquire_shard(self, shard: int, epoch: int, incarnation: int) -> Acquisition | None:
@@ -75,7 +80,9 @@ class ReplicatedStore(PostgresStore):
             )
 
     async def read_status(self) -> StoreStatus:
-        size_bytes = (await super().read_status()).size_bytes
+        if (started_at := time.monotonic()) >= self._size_expires_at:
+            self._size_bytes = (await super().read_status()).size_bytes
+            self._size_expires_at = started_at + SIZE_INTERVAL_S
         primary = self._members[await self._pool.wait_for_primary()]
         address = join_address(primary.host, primary.status_port)
         try:
@@ -84,7 +91,7 @@ class ReplicatedStore(PostgresStore):
             raise StoreUnavailableError(f"no status from {address}: {error!r}") from error
         if report.store.unready_member_count is None:
             raise StoreUnavailableError(f"the member at {address} is not the primary")
-        return msgspec.structs.replace(report.store, size_bytes=size_bytes)
+        return msgspec.structs.replace(report.store, size_bytes=self._size_bytes)
 
 
 async def _record_loss(pool: PrimaryPool, message: str, host_index: int) -> float | None:
