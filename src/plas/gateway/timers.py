@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
+from plas.runtime.budget import CpuBudget
+
 T = TypeVar("T")
 
 RESOLUTION_S = 0.02
@@ -28,8 +30,14 @@ class TimerWheel(Generic[T]):
         return slot
 
     def _expire_slot(self, index: float) -> None:
-        slot = self._slots.pop(index)
+        self._expire_items(self._slots.pop(index))
+
+    def _expire_items(self, slot: set[T]) -> None:
+        budget = CpuBudget()
         while slot:
+            if budget.is_spent():
+                self._loop.call_soon(self._expire_items, slot)
+                return
             try:
                 self._on_expiry(slot.pop())
             except Exception as error:

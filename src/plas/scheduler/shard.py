@@ -337,10 +337,12 @@ class Shard:
             if not (replay.shard and replay.shard.has_call_index):
                 id_hashes = map(hash_id, (*program.history, *program.open_calls))
                 self._commits.add_call_keys(key, build_migrated_keys(key, id_hashes))
+            if self._resize is not None:
+                self._resize.stale.check_live_program(key)
             yield program.history_bytes + TAKEOVER_BYTES_PER_CALL * (1 + len(program.open_calls))
-        self.programs.restore_idle_times(replay.snapshots, self._time_scale, now)
+        for _ in self.programs.restore_idle_times(replay.snapshots, self._time_scale, now):
+            yield TAKEOVER_BYTES_PER_CALL // 16
         if self._resize is not None:
-            self._resize.stale.find_live_programs()
             self._resize.stale.unload_programs(now)
 
     @property

@@ -105,6 +105,9 @@ class Process(asyncio.AbstractEventLoop):
             self._ready.append(handle)
             self._run_callbacks()
 
+    def run_handle(self, handle):
+        handle._run()
+
     def _run_callbacks(self):
         simulation, ready = self.simulation, self._ready
         if simulation.now < self._paused_until:
@@ -116,7 +119,7 @@ class Process(asyncio.AbstractEventLoop):
                 if not ready:
                     return
                 if not (handle := ready.popleft()).cancelled():
-                    handle._run()
+                    self.run_handle(handle)
             raise AssertionError(f"{self.name} is in a busy loop")
         finally:
             asyncio._set_running_loop(None)

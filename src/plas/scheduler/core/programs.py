@@ -1,6 +1,7 @@
 """The programs that a shard holds in memory, and their moves between memory and the store."""
 
 from collections import OrderedDict
+from collections.abc import Iterator
 
 import msgspec
 
@@ -189,16 +190,22 @@ class Programs:
 
     def restore_idle_times(
         self, snapshots: dict[str, ProgramSnapshot], time_scale: float, now: float
-    ) -> None:
-        """Continue the idle times in the former owner's `snapshots`, without the outage."""
-        uptime_s = self._retention_clock.uptime_s
-        times_s = {key: snapshots[key].record.active_uptime_s or uptime_s for key in self.idle}
+    ) -> Iterator[None]:
+        """Continue the idle times in the former owner's `snapshots`, without the outage.
+
+        This yields after each program.
+        """
+        uptime_s, times_s = self._retention_clock.uptime_s, {}
+        for key in self.idle:
+            times_s[key] = snapshots[key].record.active_uptime_s or uptime_s
+            yield
         for key in sorted(times_s, key=times_s.__getitem__, reverse=True):
             self.idle[key].record.active_uptime_s = times_s[key]
             self.idle[key].last_active_at = now - (uptime_s - times_s[key]) * time_scale
             self.idle.move_to_end(key, last=False)
             if key in self._idle_batch:
                 self._idle_batch.move_to_end(key, last=False)
+            yield
 
     def retire_if_done(self, program: Program, now: float) -> None:
         """Once `program` has no open call or attempt, mark it idle, or dormant if it has ended."""

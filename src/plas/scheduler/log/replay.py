@@ -20,6 +20,9 @@ from plas.scheduler.state.records import (
 )
 from plas.scheduler.state.usage import UsageKey
 
+PROGRAM_OVERHEAD_BYTES = 512
+"""A snapshot takes as long to build as one with this much more history."""
+
 _NULL = msgspec.Raw(encode_record(None))
 
 # A program's states before its last self-contained entry are never decoded.
@@ -67,7 +70,7 @@ class Replay:
         for key in list(programs):
             program = programs.pop(key)
             self.snapshots[key] = _build_snapshot(key, program)
-            yield sum(len(entry.state) for entry in program.entries)
+            yield PROGRAM_OVERHEAD_BYTES + sum(len(entry.state) for entry in program.entries)
 
     def _apply_record(
         self, record: CommitRecord[msgspec.Raw], programs: dict[str, _LoggedProgram]

@@ -5,7 +5,6 @@ The copies of an open move are only unloaded: the target imports those that it l
 """
 
 from functools import partial
-from itertools import filterfalse
 
 from plas.protocol.calls import ProgramRequest
 from plas.protocol.moves import MoveOutcome, PurgeStalePrograms
@@ -40,9 +39,10 @@ class StalePrograms:
         self._scanned_version = 0
         """The `PurgeStalePrograms.map_version` for which the last scan began."""
 
-    def find_live_programs(self) -> None:
-        """Call this once the log's programs have become live."""
-        self.live_keys = set(filterfalse(self._guard.may_serve, self._programs.live))
+    def check_live_program(self, key: str) -> None:
+        """Call this for each program of the log."""
+        if key in self._programs.live and not self._guard.may_serve(key):
+            self.live_keys.add(key)
 
     def unload_programs(self, now: float) -> None:
         """Store as many of the live ones as the next commit can take."""

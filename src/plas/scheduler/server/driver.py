@@ -19,6 +19,7 @@ from plas.protocol.wire import (
     Ping,
     ToScheduler,
 )
+from plas.runtime.budget import CpuBudget
 from plas.runtime.config import ClusterConfig
 from plas.runtime.pacing import pace_event_loop
 from plas.runtime.timers import compute_aligned_delay_s
@@ -406,18 +407,28 @@ class SchedulerServer:
         )
 
     def _apply_outcomes(self) -> None:
-        now = self.read_clock()
-        for shards, commit in self._pipeline.take_outcomes():
-            for position, shard in enumerate(shards):
-                self.update_shard(shard, self._apply_outcome, commit, position, now)
-        for shard, pending, lookup in self._pipeline.take_lookup_results():
-            self.update_shard(shard, _complete_lookup, pending, lookup, now)
-            self.update_shard(shard, self._first_calls.continue_admission)
-            self.update_shard(shard, self._send_output)  # `base_unknown` needs no commit.
+        if self._apply_due_outcomes():
+            asyncio.get_running_loop().call_soon(self._apply_outcomes)
         # The next batch can take milliseconds to build, in which the event loop would send nothing.
         while self._unflushed_connections:
             self._unflushed_connections.pop().flush()
         self._has_events.set()
+
+    def _apply_due_outcomes(self) -> bool:
+        """Return whether the budget has ended the event."""
+        now, budget = self.read_clock(), CpuBudget()
+        for shards, commit in self._pipeline.take_outcomes():
+            for position, shard in enumerate(shards):
+                self.update_shard(shard, self._apply_outcome, commit, position, now)
+            if budget.is_spent():
+                return True
+        for shard, pending, lookup in self._pipeline.take_lookup_results():
+            self.update_shard(shard, _complete_lookup, pending, lookup, now)
+            self.update_shard(shard, self._first_calls.continue_admission)
+            self.update_shard(shard, self._send_output)  # `base_unknown` needs no commit.
+            if budget.is_spent():
+                return True
+        return False
 
     def _apply_outcome(
         self, shard: Shard, commit: asyncio.Task[list[Outcome]], position: int, now: float
