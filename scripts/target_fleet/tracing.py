@@ -156,7 +156,7 @@ class Tracer:
 
 def hook_connections(tracer: Tracer) -> None:
     """Messages are timed when they are queued, and when they are decoded."""
-    initialize, send = Connection.__init__, Connection.send
+    initialize = Connection.__init__
 
     def initialize_traced(connection: Connection, *arguments: Any, **options: Any) -> None:
         initialize(connection, *arguments, **options)
@@ -168,11 +168,17 @@ def hook_connections(tracer: Tracer) -> None:
 
         connection._on_messages = receive_traced
 
-    def send_traced(connection: Connection, message: Any, *arguments: Any, **options: Any) -> None:
-        tracer.observe(id(connection), (message,), "out")
-        send(connection, message, *arguments, **options)
+    def trace_sender(send: Callable[..., None]) -> Callable[..., None]:
+        def send_traced(connection: Connection, message: Any, size_bytes: int = 0) -> None:
+            tracer.observe(id(connection), (message,), "out")
+            send(connection, message, size_bytes)
 
-    Connection.__init__, Connection.send = initialize_traced, send_traced
+        return send_traced
+
+    Connection.__init__ = initialize_traced
+    Connection.send, Connection.send_bulk = map(
+        trace_sender, (Connection.send, Connection.send_bulk)
+    )
 
 
 def hook_requests(tracer: Tracer) -> None:
