@@ -2,6 +2,7 @@
 
 import json
 from contextlib import closing
+from unittest.mock import patch
 
 import pytest
 
@@ -89,6 +90,40 @@ def test_result_waits_for_the_counter_if_the_cache_can_be_full():
         server.answer_request(0)
         [result] = (report for report in server.engine.reports if isinstance(report, Finished))
     assert result.unconfirmed_service_us >= 50 * compute_call_service_us(11, 0, 1)
+
+
+def start_many_streams(count):
+    harness = Harness("vllm", max_num_seqs=count)
+    harness.reported_prompt_tokens = LONG_TOKENS
+    for attempt_id in range(count):
+        prompt = pack_segment(attempt_id, LONG_TOKENS)
+        harness.dispatch_call(attempt_id, prompt=prompt, priority=Priority(2))
+        harness.generate_tokens(attempt_id, 1)
+    assert len(harness.engine.requests.by_attempt) == count
+    return harness
+
+
+def test_burst_of_ends_visits_each_request_a_few_times_and_charges_each_end():
+    harness = start_many_streams(128)
+    requests, usage = harness.engine.requests, Usage(LONG_TOKENS, 1, {"cached_tokens": 0})
+    with patch.object(requests, "get_progress", wraps=requests.get_progress) as get_progress:
+        results = [harness.complete_request(index, usage) for index in range(100)]
+    assert get_progress.call_count < 4 * 128
+    assert not any(request.overflows for request in requests.by_attempt.values())
+    charges_us = [result.unconfirmed_service_us for result in results]
+    assert charges_us == [count * RECOMPUTE_US for count in range(1, 101)]
+
+
+def test_recent_bound_follows_new_and_ended_requests():
+    harness = start_many_streams(64)
+    requests = harness.engine.requests
+    requests.bound_context_tokens(harness.now)
+    for attempt_id in range(10):
+        harness.complete_request(attempt_id)
+    harness.dispatch_call(64, priority=Priority(2))
+    recent = requests.bound_context_tokens(harness.now), requests.uncounted_tokens
+    assert recent == (requests.bound_context_tokens(harness.now + 1), requests.uncounted_tokens)
+    assert requests.uncounted_tokens > 0
 
 
 def test_progress_has_the_servers_count_of_the_prompt():

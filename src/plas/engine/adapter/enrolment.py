@@ -43,6 +43,7 @@ from plas.engine.adapter.slots import QUEUED_DELAY_S, REJECTED_DELAY_S
 from plas.engine.adapter.stream_poller import StreamPoller
 from plas.engine.adapter.subscriber import receive_kv_events
 from plas.engine.adapter.token_count import TokenCounter, describe_output_overflow
+from plas.engine.host.poll_timer import compute_tick_delay_s
 from plas.engine.host.response_gate import MIN_LARGE_BYTES, Permit
 from plas.engine.host.server import EngineHost
 from plas.protocol.engines import (
@@ -236,7 +237,7 @@ class Enrolment:
             if not (engine.requests.by_attempt or tracker.needs_load(clock.get_time())):
                 self._has_new_request.clear()
                 await self._has_new_request.wait()
-            await asyncio.sleep(POLL_INTERVAL_S)
+            await asyncio.sleep(compute_tick_delay_s(POLL_INTERVAL_S))
             now = clock.get_time()
             if tracker.needs_load(now) or engine.recomputes.can_exceed_cache(now):
                 load = await self._poll_load()

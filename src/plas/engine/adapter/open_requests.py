@@ -26,6 +26,9 @@ PREFILL_MARGIN = 4.0
 SGLANG_REPORT_STEP_COUNT = 15
 """By default, SGLang updates its load report only after this many decode steps."""
 OUTPUT_UPDATE_INTERVAL_S = 2.0
+MAX_EXACT_BOUND_COUNT = 16
+MAX_BOUND_AGE_S = 0.25
+"""With more requests, their cache bound has outputs of up to this age, which its margin covers."""
 MAX_LOAD_SHARE = 0.05
 """The duration of a request calibrates the cost model only if a load takes less of it."""
 MEASURED_STEP_MAX_AGE_S = 30.0
@@ -47,6 +50,7 @@ class OpenRequest(msgspec.Struct, eq=False, gc=False):
     cached_tokens: int
     """Estimates of the server's counts."""
     max_prompt_tokens: int
+    """The server's count if `is_counted`. `bound_context_tokens` updates both."""
     shared_tokens: int
     """The leading part of `Dispatch.prompt_tokens` that earlier requests have brought."""
     lookup: Lookup | None
@@ -79,7 +83,10 @@ class OpenRequest(msgspec.Struct, eq=False, gc=False):
     reported_step_count: float = 0.0
     """The decode steps that they have shown at such times."""
     overflows: list[tuple[CacheOverflow, int]] = []
-    """Those in `Attempt.unchecked_preemption_count`, each with its `bound_prompt_tokens`."""
+    """Those that counts can still clear, each with the `max_prompt_tokens` in its bound."""
+    is_counted: bool = False
+    max_output_tokens: int = 0
+    """The rest of its part of `bound_context_tokens`."""
 
     def bound_prompt_tokens(self) -> int:
         usage = self.attempt.output.completion.usage
@@ -136,6 +143,9 @@ class OpenRequests:
         self._measured_step_s, self._step_measured_at = 0.0, -math.inf
         self._context_tokens = 0
         """The sum of the requests' `prompt_tokens` and `output_tokens`."""
+        self._bound_tokens, self._bounded_at = 0, -math.inf
+        self.uncounted_tokens = 0
+        """The part of `bound_context_tokens` for prompts that the server has not counted."""
         self.total_prefill_s = 0.0
         """The predicted time of all prefills that the server has completed."""
         self._decoding_tokens = 0
@@ -188,6 +198,8 @@ class OpenRequests:
         if dispatch.priority.get_class() in (EXCESS, BATCH):
             self.spare[dispatch.attempt_id] = request
         self._context_tokens += prompt_tokens
+        self._bound_tokens += request.max_prompt_tokens
+        self.uncounted_tokens += request.max_prompt_tokens
         self._last_sent_id = dispatch.attempt_id
         if self.silence_started_at is None:
             self.silence_started_at = now
@@ -289,16 +301,22 @@ class OpenRequests:
 
     def bound_context_tokens(self, now: float) -> int:
         """Return the most cache tokens that the requests can hold, if they share none."""
+        is_recent = now - self._bounded_at < MAX_BOUND_AGE_S * self.time_scale
+        if is_recent and len(self.by_attempt) > MAX_EXACT_BOUND_COUNT:
+            return self._bound_tokens
         self.update_predictions(now)
-        token_count = 0
+        self._bound_tokens, self.uncounted_tokens, self._bounded_at = 0, 0, now
         for request in self.by_attempt.values():
             attempt = request.attempt
-            output_tokens = 0 if request.first_step is None else self.get_progress(request)[0]
-            token_count += request.bound_prompt_tokens()
-            token_count += min(
-                int(PREFILL_MARGIN * output_tokens), attempt.count_max_output_tokens()
-            )
-        return token_count
+            if (usage := attempt.output.completion.usage) and usage.prompt_tokens:
+                request.max_prompt_tokens, request.is_counted = usage.prompt_tokens, True
+            elif not request.is_counted:
+                self.uncounted_tokens += request.max_prompt_tokens
+            if request.first_step is not None:
+                output_tokens = int(PREFILL_MARGIN * self.get_progress(request)[0])
+                request.max_output_tokens = min(output_tokens, attempt.count_max_output_tokens())
+            self._bound_tokens += request.max_prompt_tokens + request.max_output_tokens
+        return self._bound_tokens
 
     def remove_request(self, request: OpenRequest, output_segment: bytes, now: float) -> None:
         """`output_segment` is empty unless the output is complete."""
@@ -312,6 +330,8 @@ class OpenRequests:
         elif request.is_opaque:
             self._predicted.remove(request)
         self._context_tokens -= context_tokens
+        self._bound_tokens -= request.max_prompt_tokens + request.max_output_tokens
+        self.uncounted_tokens -= 0 if request.is_counted else request.max_prompt_tokens
         self.cache.output_tokens -= request.output_tokens
         self.cache.unpin_prompt(dispatch, request.node, output_segment, now)
         self.ended_at = now

@@ -64,7 +64,9 @@ class RecomputeTracker:
             overflow = CacheOverflow(requests.bound_context_tokens(now) - full_tokens)
             for request in requests.by_attempt.values():
                 request.attempt.unchecked_preemption_count += 1
-                request.overflows.append((overflow, request.bound_prompt_tokens()))
+            if overflow.excess_tokens < requests.uncounted_tokens:  # Else no count clears it.
+                for request in requests.by_attempt.values():
+                    request.overflows.append((overflow, request.max_prompt_tokens))
         ended.attempt.record_prompt_usage(requests.model)
         prompt_tokens = ended.bound_prompt_tokens()
         for overflow, earlier_tokens in ended.overflows:
