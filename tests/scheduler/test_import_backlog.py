@@ -48,3 +48,16 @@ def test_failed_read_blocks_no_later_import(harness, next_index):
     assert import_pages(harness, [0]) == [0]
     del harness.database.commit
     assert import_pages(harness, [next_index]) == []
+
+
+def test_move_advances_beside_others_that_start_again(harness):
+    start_resize(harness, 1)
+    move = Move(build_program_key("t", "p"), 1, 1, (1, 0), (0, 0))
+    for offset in range(4):
+        request_ids = range(10 * offset, 10 * offset + 4)
+        for request_id, page_offset in zip(request_ids, (0, offset // 2, offset, 0), strict=True):
+            page = ProgramPage(0, page_offset, "incomplete", 1, {page_offset + 1: b"text"})
+            request = ImportProgram(request_id, 0, move, page)
+            harness.shard.handle_resize_request(GATEWAY_PEER, request, harness.now)
+        harness.commit()
+        assert max(harness.replies[index][-1].offset for index in request_ids) == offset + 1

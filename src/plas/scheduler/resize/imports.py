@@ -45,6 +45,8 @@ class Importer:
         self._diversions = diversions
         self._take_over_program = take_over_program
         self._loading_keys: set[str] = set()
+        self._next_pages: dict[str, tuple[int, ImportProgram]] = {}
+        """By loading key, the peer and the request that wait for its read, if any."""
         self._backlog_bytes = 0
         self._stored_pages: deque[tuple[int, int]] = deque()
         """The commit number and the size of each page in the backlog that has a commit."""
@@ -60,11 +62,13 @@ class Importer:
             self._stored_pages.append((self._commits.transaction.number, page_bytes))
             stored = result.programs[0] if result.programs else None
             self._commits.add_reply(peer, self._store_page(request, stored, now))
+            self._import_next_page(key, now)
 
         def reject_page(now: float) -> None:
             self._loading_keys.remove(key)
             self._backlog_bytes -= page_bytes
             reply_not_ready(self._commits, peer, request.request_id, now)
+            self._import_next_page(key, now)
 
         self._diversions.extend_timeout(page.diversion_s)
         if request.page.call_keys:  # Release 0.2.0 can have moved the program without them.
@@ -78,7 +82,9 @@ class Importer:
         elif page.status == "absent":
             self._import_rejections(key, page, now)
             self._commits.add_reply(peer, self._build_done_outcome(request))
-        elif key in self._loading_keys or self._is_backlog_full():
+        elif key in self._loading_keys:
+            self._queue_page(peer, request)
+        elif self._is_backlog_full():
             self._commits.add_reply(peer, MoveOutcome(request.request_id, "not_ready"))
         else:
             self._loading_keys.add(key)
@@ -86,6 +92,30 @@ class Importer:
             read = PendingRead(*split_program_key(key), ReadProgram(key), store_page)
             read.on_loss = reject_page
             self._commits.reads.add(read)
+
+    def _queue_page(self, peer: int, request: ImportProgram) -> None:
+        """Keep only the page with the highest offset.
+
+        A rejected move starts again at offset 0, so concurrent moves could otherwise keep
+        rejecting the one that advances.
+        """
+        key, rejected = request.move.key, (peer, request)
+        queued = self._next_pages.get(key)
+        if request.page.offset > (queued[1].page.offset if queued else 0):
+            self._next_pages[key] = rejected
+            if queued is None:
+                return
+            rejected = queued
+        self._commits.add_reply(rejected[0], MoveOutcome(rejected[1].request_id, "not_ready"))
+
+    def _import_next_page(self, key: str, now: float) -> None:
+        if key not in self._next_pages:
+            return
+        peer, request = self._next_pages.pop(key)
+        if self._guard.accepts_move(request.move):
+            self.import_program(peer, request, now)
+        else:
+            reply_not_ready(self._commits, peer, request.request_id, now)
 
     def _build_done_outcome(self, request: ImportProgram) -> MoveOutcome:
         number = self._commits.transaction.number
