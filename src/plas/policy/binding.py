@@ -41,7 +41,7 @@ from plas.protocol.priority import (
 )
 from plas.protocol.settings import PolicySettings
 
-MAX_BINDINGS_PER_ROUND = 384
+MAX_BINDINGS_PER_ROUND = 256
 """This bounds the event in which new engines take a backlog. The next round follows at once."""
 
 

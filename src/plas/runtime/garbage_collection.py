@@ -14,10 +14,11 @@ def configure_garbage_collector(growth_count: int = COLLECTED_GROWTH_COUNT) -> N
 
     Reference counting frees every per-call object, so a collection finds almost nothing, yet even
     the youngest generation holds most waiting calls. See journal/throughput.md.
-    A collection starts once the tracked objects have grown by `growth_count`.
+    A collection starts once the tracked objects have grown by `growth_count`. The middle generation
+    stays small, so that its collection during a burst of calls takes no more than a few of those.
     """
     gc.freeze()
-    gc.set_threshold(growth_count, 20, 100)
+    gc.set_threshold(growth_count, 2, 700)
 
 
 async def collect_discarded_objects(get_discard_count: Callable[[], int]) -> None:

@@ -29,7 +29,7 @@ from plas.scheduler.state.streams import count_previewed_tokens
 
 DEFERRAL_TICKS = 20
 """Outlasts the interval between a resize's requests for an export, but not its coordinator."""
-MAX_QUEUED_CALLS_PER_ROUND = 384
+MAX_QUEUED_CALLS_PER_ROUND = 256
 """A round starts before each commit. Placing and dispatching a call takes about 50 microseconds."""
 
 _get_service_us = attrgetter("program.record.attained_service_us")

@@ -20,9 +20,9 @@ from plas.scheduler.state.streams import may_have_started_stream
 EPOCH_SHIFT = 40
 RESPONSIVE_HEARTBEAT_AGE_S = 1.0
 MAX_FRAME_PROMPT_BYTES = 16 << 20
-MAX_FRAME_STARTS = 128
+MAX_FRAME_STARTS = 32
 """A host handles each frame in one event, and each `Dispatch` or `Grant` can start a request."""
-MAX_LOST_ATTEMPTS_PER_TICK = 1024
+MAX_LOST_ATTEMPTS_PER_TICK = 768
 
 
 class HostLink(msgspec.Struct, eq=False):
