@@ -185,3 +185,16 @@ def test_held_results_leave_the_memory_and_return_whole(monkeypatch, failing_fun
     lost_ids = [key for key in range(20) if results[key] != ("completed", WINDOW_BYTES + key)]
     assert len(lost_ids) == (len(failures) if failing_function == "_read_result" else 0)
     assert all(results[key] == ("lost", 0) for key in lost_ids)
+
+
+def test_many_reports_take_consecutive_frames(monkeypatch):
+    monkeypatch.setattr(group_module, "MAX_REPORTS_PER_FRAME", 2)
+    owner = Owner()
+    for attempt_id in range(1, 6):
+        owner.start_call(attempt_id, 1)
+        owner.complete_call(attempt_id)
+    owner.group.collect_reports(owner.harness.engine)
+    owner.group.flush(owner.harness.now)
+    assert max(len(frame.reports) for frame in owner.frames) == 2
+    assert [frame.number for frame in owner.frames] == list(range(len(owner.frames)))
+    assert len(owner.take_reports(Finished)) == 5

@@ -119,6 +119,23 @@ def test_abandoned_call_is_cancelled_after_its_timeout(harness, abandon, timeout
     assert harness.get_call("first").status == "cancelled"
 
 
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_mass_abandonment_is_logged_and_cancelled_in_steps(harness, monkeypatch, has_takeover):
+    monkeypatch.setattr("plas.scheduler.state.abandoned.MAX_EXPIRIES_PER_TICK", 2)
+    for index in range(8):
+        submit(harness, f"c{index}", retry_key=bytes([index]))
+    if has_takeover:
+        harness.fail_over()
+    else:
+        harness.shard.handle_disconnect(GATEWAY_PEER)
+    assert not harness.shard._commits.transaction.programs
+    if has_takeover:
+        harness.host.attach()
+    batches = harness.record_batches()
+    harness.advance(66, harness.host)
+    assert [len(batch.results) for batch in batches if batch.results] == [2] * 4
+
+
 def test_joined_call_is_cancelled_only_after_its_retry_has_left_too(harness):
     harness.unsubscribe(submit(harness, "first"))
     replies = submit(harness, "retry", is_retry=True)

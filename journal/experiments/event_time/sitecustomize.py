@@ -127,7 +127,7 @@ class Sampler:
     def _record_event(self):
         if self._event.cpu_s >= MIN_RECORDED_S:
             event = self._event.summarize()
-            name = [n for n, cpu_s in event["stack"] if cpu_s > event["cpu_s"] / 2][:7]
+            name = [n for n, cpu_s in event["stack"] if cpu_s > event["cpu_s"] / 2][:10]
             if event["cpu_s"] > self._longest_events.get(tuple(name), {"cpu_s": 0})["cpu_s"]:
                 self._longest_events[tuple(name)] = event
 

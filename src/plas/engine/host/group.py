@@ -42,6 +42,8 @@ PROGRESS_INTERVAL_S = 5.0
 TICKS_PER_S = round(1 / HEARTBEAT_INTERVAL_S)
 MAX_LEASELESS_TICKS = 16
 """Counted in heartbeats, so that a pause of the host does not look like a failure of the shard."""
+MAX_REPORTS_PER_FRAME = 256
+"""An owner handles a frame in one event."""
 MAX_CHECKPOINT_BYTES_PER_FRAME = 1 << 20
 
 
@@ -375,10 +377,10 @@ class EngineGroup:
 
     def _send_reports(self, now: float) -> None:
         reports, self._reports = self._reports, []
-        self._sent_count += 1
-        self._send(
-            ReportFrame(self.shard, self._host, self.generation, self._sent_count - 1, now, reports)
-        )
+        for start in range(0, max(len(reports), 1), MAX_REPORTS_PER_FRAME):
+            part, number = reports[start : start + MAX_REPORTS_PER_FRAME], self._sent_count
+            self._sent_count += 1
+            self._send(ReportFrame(self.shard, self._host, self.generation, number, now, part))
 
     def _detach(self) -> None:
         if self.is_attached:

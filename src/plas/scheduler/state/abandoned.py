@@ -16,8 +16,9 @@ All timeouts count only the time in which a retry could have joined a call.
 
 import math
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from enum import Enum
+from itertools import islice, takewhile
 
 import msgspec
 
@@ -35,6 +36,7 @@ RETRY_WINDOW_S = 60.0
 """Wall seconds in which a retry can claim a result that no request has received."""
 MAX_TICK_S = 1.0
 """The rest of a longer tick is a pause of the scheduler."""
+MAX_EXPIRIES_PER_TICK = 512
 RESEND_WINDOW_TICKS = 8
 """The time after a takeover in which connected clients' gateways resend their requests. Unlike a
 clock, ticks omit the replay of the log."""
@@ -100,7 +102,9 @@ class AbandonedCalls:
         if retry_key := call.record.retry_key:
             needs_mark = cause is not Abandonment.CLIENT_LEFT or _was_previewed(call)
             call_id = call.record.call_id
-            self._insert(AbandonedCall(call.program, call_id, retry_key, call, cause, needs_mark))
+            entry = AbandonedCall(call.program, call_id, retry_key, call, cause, needs_mark)
+            # A new owner assumes a lost gateway, so that loss changes no program in the log.
+            self._insert(entry, needs_commit=cause is not Abandonment.GATEWAY_LOST)
 
     def add_result(self, program: Program, call: CallSummary, retry_key: bytes, now: float) -> None:
         """Keep a result that a former owner has committed, but no client has received."""
@@ -138,7 +142,7 @@ class AbandonedCalls:
                 record.needs_marked_retry,
                 first_claimable_tick=claimable_tick if record.needs_marked_retry else 0,
             )
-            self._insert(entry)
+            self._insert(entry, needs_commit=False)
 
     def discard(self, tenant: str, program_id: str, call_id: str) -> None:
         """Forget the call, because a request receives its result or it will have none."""
@@ -255,13 +259,18 @@ class AbandonedCalls:
         """Forget the calls that no retry has claimed in time, and return the open ones."""
         expired_calls = []
         for cause, open_calls in self._open_calls.items():
-            while open_calls and self._get_age_s(entry := next(iter(open_calls))) >= cause.value:
+            for entry in self._list_expired(open_calls, cause.value):
                 expired_calls.append(open_calls[entry])
                 self._remove(entry)
-        entries = self._final_calls
-        while entries and self._get_age_s(entry := next(iter(entries))) >= RETRY_WINDOW_S:
+        for entry in self._list_expired(self._final_calls, RETRY_WINDOW_S):
             self._remove(entry)
         return expired_calls
+
+    def _list_expired(
+        self, entries: Iterable[AbandonedCall], timeout_s: float
+    ) -> list[AbandonedCall]:
+        oldest = islice(entries, MAX_EXPIRIES_PER_TICK)
+        return list(takewhile(lambda entry: self._get_age_s(entry) >= timeout_s, oldest))
 
     def _get_age_s(self, entry: AbandonedCall) -> float:
         return self.clock_s - entry.started_s
@@ -314,7 +323,7 @@ class AbandonedCalls:
         entry = next(reversed(entries))
         return entry if is_retry or not entry.needs_marked_retry else None
 
-    def _insert(self, entry: AbandonedCall) -> None:
+    def _insert(self, entry: AbandonedCall, needs_commit: bool = True) -> None:
         program, call_id = entry.program, entry.call_id
         if self._by_call.setdefault(entry.get_key(), entry) is not entry:
             return
@@ -328,7 +337,8 @@ class AbandonedCalls:
         program.abandonments[call_id] = AbandonmentRecord(
             call_id, entry.retry_key, entry.needs_marked_retry, entry.cause.value
         )
-        self._commits.mark_changed(program)
+        if needs_commit:
+            self._commits.mark_changed(program)
 
     def _remove(self, entry: AbandonedCall) -> None:
         program = entry.program
