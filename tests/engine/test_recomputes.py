@@ -109,7 +109,6 @@ def test_burst_of_ends_visits_each_request_a_few_times_and_charges_each_end():
     with patch.object(requests, "get_progress", wraps=requests.get_progress) as get_progress:
         results = [harness.complete_request(index, usage) for index in range(100)]
     assert get_progress.call_count < 4 * 128
-    assert not any(request.overflows for request in requests.by_attempt.values())
     charges_us = [result.unconfirmed_service_us for result in results]
     assert charges_us == [count * RECOMPUTE_US for count in range(1, 101)]
 
@@ -121,9 +120,16 @@ def test_recent_bound_follows_new_and_ended_requests():
     for attempt_id in range(10):
         harness.complete_request(attempt_id)
     harness.dispatch_call(64, priority=Priority(2))
-    recent = requests.bound_context_tokens(harness.now), requests.uncounted_tokens
-    assert recent == (requests.bound_context_tokens(harness.now + 1), requests.uncounted_tokens)
-    assert requests.uncounted_tokens > 0
+    new_tokens = requests.by_attempt[64].max_prompt_tokens
+    assert requests.bound_context_tokens(harness.now) == 54 * (LONG_TOKENS + 4) + new_tokens
+
+
+def test_grant_rises_with_the_overflows_in_case_the_host_is_lost():
+    harness = start_many_streams(32)
+    for attempt_id in range(20):
+        harness.complete_request(attempt_id)
+    harness.advance_time(1.0)
+    assert harness.engine.requests.by_attempt[31].attempt.unchecked_preemption_count == 20
 
 
 def test_progress_has_the_servers_count_of_the_prompt():

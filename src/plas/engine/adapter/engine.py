@@ -406,6 +406,7 @@ class ServerEngine:
             self._finish_attempt(request.attempt, "aborted", "the request can have hung", now)
         for attempt in select_overdue_attempts(requests, self._settings.promotion_threshold_s, now):
             self._finish_attempt(attempt, "aborted", WAIT_TIMEOUT_CAUSE, now)
+        self.recomputes.charge_open_requests()
         for attempt in (request.attempt for request in requests.by_attempt.values()):
             if attempt.needs_grant():  # For its recomputes, in case this host is lost.
                 self.reports.append(attempt.build_progress(now))

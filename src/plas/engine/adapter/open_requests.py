@@ -13,6 +13,7 @@ import msgspec
 from plas.engine.adapter.attempt import Attempt
 from plas.engine.adapter.cache_model import CacheModel
 from plas.engine.adapter.calibration import CHANGE_RATIO, PREDICTION_ERROR, Calibration, Mark
+from plas.engine.adapter.overflows import CacheOverflows
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.slots import SlotLimit
 from plas.engine.adapter.tier_learner import Delay, Lookup
@@ -36,13 +37,6 @@ MIN_MEASURED_STEP_SHARE = 0.5
 """A time between tokens confirms the predicted step if it is at least this share of that."""
 
 
-class CacheOverflow(msgspec.Struct, eq=False, gc=False):
-    """A moment at which the open requests can have filled the cache."""
-
-    excess_tokens: float
-    """How far their bound has exceeded the cache. Their later counts lower it."""
-
-
 class OpenRequest(msgspec.Struct, eq=False, gc=False):
     attempt: Attempt
     node: Node
@@ -50,7 +44,9 @@ class OpenRequest(msgspec.Struct, eq=False, gc=False):
     cached_tokens: int
     """Estimates of the server's counts."""
     max_prompt_tokens: int
-    """The server's count if `is_counted`. `bound_context_tokens` updates both."""
+    """The server's count if `is_counted`."""
+    first_overflow: int
+    """`CacheOverflows.count_all` at `sent_at`."""
     shared_tokens: int
     """The leading part of `Dispatch.prompt_tokens` that earlier requests have brought."""
     lookup: Lookup | None
@@ -82,15 +78,9 @@ class OpenRequest(msgspec.Struct, eq=False, gc=False):
     """The latest time at which they showed all requests running, and this one within its limit."""
     reported_step_count: float = 0.0
     """The decode steps that they have shown at such times."""
-    overflows: list[tuple[CacheOverflow, int]] = []
-    """Those that counts can still clear, each with the `max_prompt_tokens` in its bound."""
     is_counted: bool = False
     max_output_tokens: int = 0
-    """The rest of its part of `bound_context_tokens`."""
-
-    def bound_prompt_tokens(self) -> int:
-        usage = self.attempt.output.completion.usage
-        return usage.prompt_tokens if usage and usage.prompt_tokens else self.max_prompt_tokens
+    """With `max_prompt_tokens`, its part of `bound_context_tokens`."""
 
     @property
     def received_at(self) -> float:
@@ -144,8 +134,7 @@ class OpenRequests:
         self._context_tokens = 0
         """The sum of the requests' `prompt_tokens` and `output_tokens`."""
         self._bound_tokens, self._bounded_at = 0, -math.inf
-        self.uncounted_tokens = 0
-        """The part of `bound_context_tokens` for prompts that the server has not counted."""
+        self.overflows = CacheOverflows()
         self.total_prefill_s = 0.0
         """The predicted time of all prefills that the server has completed."""
         self._decoding_tokens = 0
@@ -177,6 +166,7 @@ class OpenRequests:
             prompt_tokens=prompt_tokens,
             cached_tokens=min(cached_tokens, prompt_tokens - 1),
             max_prompt_tokens=attempt.bound_prompt_tokens(self.model),
+            first_overflow=self.overflows.count_all(),
             shared_tokens=round(max(cached_tokens, pinned_tokens) / ratio),
             lookup=lookup,
             loaded_at=now if lookup is None else lookup.loaded_at,
@@ -199,7 +189,6 @@ class OpenRequests:
             self.spare[dispatch.attempt_id] = request
         self._context_tokens += prompt_tokens
         self._bound_tokens += request.max_prompt_tokens
-        self.uncounted_tokens += request.max_prompt_tokens
         self._last_sent_id = dispatch.attempt_id
         if self.silence_started_at is None:
             self.silence_started_at = now
@@ -305,18 +294,24 @@ class OpenRequests:
         if is_recent and len(self.by_attempt) > MAX_EXACT_BOUND_COUNT:
             return self._bound_tokens
         self.update_predictions(now)
-        self._bound_tokens, self.uncounted_tokens, self._bounded_at = 0, 0, now
+        self._bounded_at = now
         for request in self.by_attempt.values():
-            attempt = request.attempt
-            if (usage := attempt.output.completion.usage) and usage.prompt_tokens:
-                request.max_prompt_tokens, request.is_counted = usage.prompt_tokens, True
-            elif not request.is_counted:
-                self.uncounted_tokens += request.max_prompt_tokens
+            if not request.is_counted:
+                self.apply_prompt_count(request)
             if request.first_step is not None:
                 output_tokens = int(PREFILL_MARGIN * self.get_progress(request)[0])
-                request.max_output_tokens = min(output_tokens, attempt.count_max_output_tokens())
-            self._bound_tokens += request.max_prompt_tokens + request.max_output_tokens
+                output_tokens = min(output_tokens, request.attempt.count_max_output_tokens())
+                self._bound_tokens += output_tokens - request.max_output_tokens
+                request.max_output_tokens = output_tokens
         return self._bound_tokens
+
+    def apply_prompt_count(self, request: OpenRequest) -> None:
+        """Replace the bound of the prompt by the server's count, also in past overflows."""
+        if (usage := request.attempt.output.completion.usage) and usage.prompt_tokens:
+            if excess_tokens := request.max_prompt_tokens - usage.prompt_tokens:
+                self.overflows.subtract_tokens(request.first_overflow, excess_tokens)
+                self._bound_tokens -= excess_tokens
+            request.max_prompt_tokens, request.is_counted = usage.prompt_tokens, True
 
     def remove_request(self, request: OpenRequest, output_segment: bytes, now: float) -> None:
         """`output_segment` is empty unless the output is complete."""
@@ -331,7 +326,6 @@ class OpenRequests:
             self._predicted.remove(request)
         self._context_tokens -= context_tokens
         self._bound_tokens -= request.max_prompt_tokens + request.max_output_tokens
-        self.uncounted_tokens -= 0 if request.is_counted else request.max_prompt_tokens
         self.cache.output_tokens -= request.output_tokens
         self.cache.unpin_prompt(dispatch, request.node, output_segment, now)
         self.ended_at = now

@@ -8,7 +8,7 @@ Until a response counts its prompt, each new byte of that is a token.
 
 import math
 
-from plas.engine.adapter.open_requests import CacheOverflow, OpenRequest, OpenRequests
+from plas.engine.adapter.open_requests import OpenRequest, OpenRequests
 from plas.engine.adapter.server_load import ServerLoad
 
 FULL_CACHE_SHARE = 0.9
@@ -37,9 +37,8 @@ class RecomputeTracker:
         """Return whether a load report would lower the charge of `request`, which is complete."""
         if self._load is None or self._load.preemption_count is None:
             return False
-        attempt = request.attempt
-        is_suspect = attempt.preemption_count or attempt.unchecked_preemption_count
-        return bool(is_suspect) or self._can_be_full(now)
+        overflow_count = self._requests.overflows.count_since(request.first_overflow)
+        return bool(request.attempt.preemption_count or overflow_count) or self._can_be_full(now)
 
     def record_load(self, load: ServerLoad | None, polled_at: float) -> None:
         if load is None or polled_at < self._polled_at:
@@ -54,25 +53,25 @@ class RecomputeTracker:
         for request in self._requests.by_attempt.values():
             request.attempt.preemption_count += new_count
             request.attempt.unchecked_preemption_count = 0
-            request.overflows.clear()
+        self._requests.overflows.drop_before(self._requests.overflows.count_all())
+
+    def charge_open_requests(self) -> None:
+        """Count their overflows so far. `record_end` replaces that count."""
+        if overflows := self._requests.overflows:
+            for request in self._requests.by_attempt.values():
+                overflow_count = overflows.count_since(request.first_overflow)
+                request.attempt.unchecked_preemption_count = overflow_count
 
     def record_end(self, ended: OpenRequest, now: float) -> None:
         """Call this before `ended` is settled."""
-        requests = self._requests
+        requests, overflows = self._requests, self._requests.overflows
         if self._can_be_full(now):
             full_tokens = FULL_CACHE_SHARE * requests.cache_tokens
-            overflow = CacheOverflow(requests.bound_context_tokens(now) - full_tokens)
-            for request in requests.by_attempt.values():
-                request.attempt.unchecked_preemption_count += 1
-            if overflow.excess_tokens < requests.uncounted_tokens:  # Else no count clears it.
-                for request in requests.by_attempt.values():
-                    request.overflows.append((overflow, request.max_prompt_tokens))
+            overflows.add_overflow(requests.bound_context_tokens(now) - full_tokens)
         ended.attempt.record_prompt_usage(requests.model)
-        prompt_tokens = ended.bound_prompt_tokens()
-        for overflow, earlier_tokens in ended.overflows:
-            overflow.excess_tokens -= earlier_tokens - prompt_tokens
-            ended.attempt.unchecked_preemption_count -= overflow.excess_tokens < 0
-        ended.overflows.clear()
+        requests.apply_prompt_count(ended)
+        ended.attempt.unchecked_preemption_count = overflows.count_uncleared(ended.first_overflow)
+        overflows.drop_before(next(iter(requests.by_attempt.values())).first_overflow)
         has_counter = self._load is not None and self._load.preemption_count is not None
         is_complete = ended.attempt.output.completion.finish_reason is not None
         if has_counter and is_complete and self._polled_at >= ended.received_at:
