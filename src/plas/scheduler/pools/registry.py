@@ -4,6 +4,7 @@ import logging
 import math
 from collections.abc import Iterator, Mapping
 
+from plas.policy.heap import KeyedHeap
 from plas.protocol.models import ModelEntry, ModelTable, find_model
 from plas.protocol.settings import TenantSettings
 from plas.scheduler.log.replay import Replay
@@ -216,7 +217,7 @@ class ModelPools:
         pool = self.by_model[record.model] = ModelPool(record, self._context, now)
         pool.expects_engines_until = self._attach_deadline
         if self._holds_calls:
-            pool.runnable_calls.held_calls = {}
+            pool.runnable_calls.held_calls = KeyedHeap()
         self._configure_tenants(pool, now)
         return pool
 

@@ -3,9 +3,9 @@
 import math
 from collections.abc import Callable, Mapping
 from functools import cache
-from heapq import nsmallest
 from operator import attrgetter
 
+from plas.policy.heap import KeyedHeap
 from plas.policy.interface import Policy
 from plas.protocol.segments import clip_segments, count_tokens
 from plas.protocol.settings import Limits
@@ -32,8 +32,6 @@ DEFERRAL_TICKS = 20
 MAX_QUEUED_CALLS_PER_ROUND = 256
 """A round starts before each commit. Placing and dispatching a call takes about 50 microseconds."""
 
-_get_service_us = attrgetter("program.record.attained_service_us")
-
 
 class RunnableCalls:
     def __init__(
@@ -45,9 +43,9 @@ class RunnableCalls:
         engines: PoolEngines,
         promotion_threshold_s: float,
     ) -> None:
-        self.held_calls: dict[OpenCall, None] | None = None
+        self.held_calls: KeyedHeap[OpenCall] | None = None
         """Runnable calls that the policy gets once the hosts have attached after a takeover, or
-        with the next commit after a burst."""
+        with the next commit after a burst. Their keys are their programs' service."""
         self._queued_count = 0
         """The calls that the policy has received since `release_held_calls`."""
         self.isolated_calls: dict[OpenCall, None] = {}
@@ -103,11 +101,11 @@ class RunnableCalls:
             self.isolated_calls.pop(call, None)
             self._isolation_ended_at = now
         if self._queued_count >= MAX_QUEUED_CALLS_PER_ROUND and self.held_calls is None:
-            self.held_calls = {}
+            self.held_calls = KeyedHeap()
             self._commits.mark_changed(call.program)  # The next commit releases it.
         if self.held_calls is not None:
             call.phase, call.prompt = CallPhase.HELD, b""
-            self.held_calls[call] = None
+            self.held_calls.push(call, call.program.record.attained_service_us)
         elif is_isolated and call is not next(iter(self.isolated_calls)):
             call.phase, call.prompt = CallPhase.ISOLATED, b""
         elif member.scheduled_count >= self._limits.concurrent_calls_per_program:
@@ -146,7 +144,7 @@ class RunnableCalls:
             member.scheduled_count -= 1
             self._policy.release_call(call, None, None, now)
         elif call.phase is CallPhase.HELD and self.held_calls:
-            del self.held_calls[call]
+            self.held_calls.discard(call)
         elif call.phase is CallPhase.DEFERRED and member.deferred_calls:
             del member.deferred_calls[call]
 
@@ -175,12 +173,14 @@ class RunnableCalls:
         held_calls, self.held_calls, self._queued_count = self.held_calls, None, 0
         if not held_calls:
             return
-        for call in nsmallest(MAX_QUEUED_CALLS_PER_ROUND, held_calls, key=_get_service_us):
-            del held_calls[call]
+        for _ in range(MAX_QUEUED_CALLS_PER_ROUND):
+            if (call := held_calls.peek()) is None:
+                return
+            held_calls.discard(call)
             self.enqueue_call(call, now)
-        if held_calls:
+        if (call := held_calls.peek()) is not None:
             self.held_calls = held_calls
-            self._commits.mark_changed(next(iter(held_calls)).program)
+            self._commits.mark_changed(call.program)
 
     def tick(self, now: float) -> None:
         for program in list(self._deferral_ticks):
