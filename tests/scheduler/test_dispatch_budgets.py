@@ -3,9 +3,10 @@
 import pytest
 
 from plas.policy import binding
+from plas.policy.heap import KeyedHeap
 from plas.protocol.engines import Dispatch
 from plas.scheduler.core import reports
-from plas.scheduler.pools import runnable_calls
+from plas.scheduler.pools import runnable_calls, sharing
 from plas.scheduler.state import hosts
 
 CALL_COUNT = 20
@@ -80,3 +81,42 @@ def test_frame_has_a_limited_number_of_dispatches(harness, monkeypatch):
     monkeypatch.setattr(hosts.HostLinks, "_send_frame", count_and_send)
     harness.restart()
     assert (max(counts), sum(counts)) == (MAX_COUNT, CALL_COUNT)
+
+
+def test_held_calls_are_not_visited_again_in_each_round(harness, monkeypatch):
+    monkeypatch.setattr(runnable_calls, "MAX_QUEUED_CALLS_PER_ROUND", 1)
+    pool, visited_calls = harness.shard.pools.first, []
+    calls = [program.open_calls["c0"] for program in harness.shard.programs.live.values()]
+
+    class RecordingHeap(KeyedHeap):
+        def __iter__(self):
+            visited_calls.extend(super().__iter__())
+            return super().__iter__()
+
+    pool.runnable_calls.held_calls = heap = RecordingHeap()
+    for index, call in enumerate(calls):
+        heap.push(call, -index)
+    released_calls = []
+    monkeypatch.setattr(pool.runnable_calls, "enqueue_call", lambda x, _: released_calls.append(x))
+    for _ in calls:
+        pool.runnable_calls.release_held_calls(0.0)
+    assert (released_calls, visited_calls) == (calls[::-1], [])
+
+
+def test_report_estimates_the_demand_of_a_backlog_from_a_sample(harness, monkeypatch):
+    monkeypatch.setattr(sharing, "DEMAND_WEIGHT", 1.0)
+    shard, sampled_calls = harness.shard, []
+
+    def measure_demand():
+        [report] = shard.sharing.build_report(0, harness.now).pools.values()
+        return report.demands[0]
+
+    expected_demand, measure_demands = measure_demand(), shard.sharing._measure_demands
+    monkeypatch.setattr(sharing, "MAX_SAMPLED_CALL_COUNT", MAX_COUNT)
+    monkeypatch.setattr(
+        shard.sharing,
+        "_measure_demands",
+        lambda calls, engines: sampled_calls.extend(calls) or measure_demands(calls, engines),
+    )
+    assert [measure_demand() for _ in range(4)] == [pytest.approx(expected_demand)] * 4
+    assert len(sampled_calls) == len(set(sampled_calls)) == CALL_COUNT

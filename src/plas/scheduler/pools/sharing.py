@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from itertools import islice
 from statistics import fmean
 
 from plas.policy.eligibility import compute_needed_tokens, get_context_length
@@ -31,6 +32,8 @@ DEMAND_WEIGHT = 0.3
 """The weight of the latest report in the moving average of a demand."""
 MIN_VARIANT_DEMAND = 1e-12
 """The average falls below this about 30 s after the last call for a variant."""
+MAX_SAMPLED_CALL_COUNT = 8192
+"""A pool with more open calls estimates its demand from a part of its programs in each report."""
 
 
 class EngineSharing:
@@ -45,6 +48,7 @@ class EngineSharing:
         self._batch_demands: dict[str, float] = {}
         self._lacks_slots: dict[str, bool] = {}
         self._variant_demands: dict[str, dict[str, float]] = {}
+        self._report_count = 0
 
     def update_claims(self, now: float) -> None:
         """Set what the next heartbeats tell the hosts."""
@@ -57,6 +61,7 @@ class EngineSharing:
 
     def build_report(self, cell: int, now: float) -> ShardReport:
         self.has_news = False
+        self._report_count += 1
         engines_by_model: defaultdict[str, list[EngineHandle]] = defaultdict(list)
         for engine in self._pools.iterate_engines():
             link = self._hosts.by_incarnation[engine.incarnation]
@@ -123,23 +128,28 @@ class EngineSharing:
 
     def _average_demands(self, pool: ModelPool, engines: list[EngineHandle]) -> dict[int, float]:
         """Return the demands of the interactive calls, and update the report's other loads."""
-        calls, previous = _list_scheduled_calls(pool), self._demands.get(pool.model, {})
+        calls, weight = _sample_scheduled_calls(pool, self._report_count)
+        previous = self._demands.get(pool.model, {})
         batch_calls = [call for call in calls if call.program.record.is_batch]
         self._batch_demands[pool.model] = _average(
-            self._count_engines(batch_calls, engines) if engines else 0.0,
+            weight * self._count_engines(batch_calls, engines) if engines else 0.0,
             self._batch_demands.get(pool.model, 0.0),
         )
         calls = [call for call in calls if not call.program.record.is_batch]
         slot_count = sum(item.spec.max_num_seqs * item.share.fraction for item in engines)
-        self._lacks_slots[pool.model] = len(calls) > slot_count
+        self._lacks_slots[pool.model] = weight * len(calls) > slot_count
         return {
-            tokens: _average(demand, previous.get(tokens, 0.0))
+            tokens: _average(weight * demand, previous.get(tokens, 0.0))
             for tokens, demand in self._measure_demands(calls, engines).items()
         }
 
     def _count_variant_needs(self, pool: ModelPool, engines: list[EngineHandle]) -> dict[str, int]:
         calls_by_variant: defaultdict[str, list[OpenCall]] = defaultdict(list)
-        for call in (*_list_scheduled_calls(pool), *pool.runnable_calls.suspended_calls):
+        calls, weight = _sample_scheduled_calls(pool, self._report_count)
+        for call in calls:
+            if call.record.variant:
+                calls_by_variant[call.record.variant] += [call] * weight
+        for call in pool.runnable_calls.suspended_calls:
             if call.record.variant:
                 calls_by_variant[call.record.variant].append(call)
         previous, demands = self._variant_demands.get(pool.model, {}), {}
@@ -188,11 +198,14 @@ def _build_claim(pool: ModelPool, now: float) -> PoolClaim:
     )
 
 
-def _list_scheduled_calls(pool: ModelPool) -> list[OpenCall]:
-    return [
+def _sample_scheduled_calls(pool: ModelPool, report_count: int) -> tuple[list[OpenCall], int]:
+    """Return calls, and for how many each one stands. The programs take turns in the sample."""
+    stride = 1 + pool.open_call_count // MAX_SAMPLED_CALL_COUNT
+    calls = [
         call
-        for member, program in pool.members.items()
+        for member, program in islice(pool.members.items(), report_count % stride, None, stride)
         if member.scheduled_count
         for call in program.open_calls.values()
         if call.member is member and call.phase in (CallPhase.QUEUED, CallPhase.BOUND)
     ]
+    return calls, stride
