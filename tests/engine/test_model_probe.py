@@ -78,6 +78,25 @@ def test_probe_that_has_found_the_model_since_the_first_output_suffices(
     assert probe.call_count == probe_count
 
 
+@pytest.mark.parametrize("is_answered", [False, True])
+@pytest.mark.parametrize("models", [MODELS, [Model("other")]])
+@pytest.mark.parametrize("answered_at", [-1.0, 0.0])
+def test_result_uses_an_early_probe_that_follows_its_first_output(
+    monkeypatch, answered_at, models, is_answered
+):
+    monkeypatch.setattr(health, "fetch_models", probe := AsyncMock(return_value=models))
+
+    async def check_completion():
+        (breaker := create_breaker()).start_model_probe()
+        if is_answered:
+            await breaker._early_probe[1]
+        return await breaker.find_wrong_model(Completion(), answered_at=answered_at)
+
+    assert (asyncio.run(check_completion()) is None) == (models is MODELS)
+    is_usable = answered_at < 0 and (models is MODELS or not is_answered)
+    assert probe.call_count == (1 if is_usable else 2)
+
+
 def test_result_after_a_hung_probe_gets_its_own(monkeypatch):
     timeout = ServerError("timeout")
     timeout.__cause__ = TimeoutError()

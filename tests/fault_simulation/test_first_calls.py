@@ -1,12 +1,14 @@
 """Behind a proxy, no timer of a scheduler or a host delays the first call of a turn."""
 
 import asyncio
+from itertools import count
 from unittest.mock import Mock
 
 import pytest
 
 from plas.bench.standalone import server
-from plas.engine.adapter import enrolment
+from plas.engine.adapter import enrolment, health
+from plas.engine.clock import ModelClock
 from plas.engine.host.poll_timer import PollTimer
 from plas.scheduler.server import driver, first_calls
 from tests.fault_simulation.fleet.servers import ServerDeployment
@@ -23,11 +25,12 @@ class ServerFleet(ServerDeployment, Fleet):
     pass
 
 
-def run_turn(session, messages):
+def run_turn(session, messages, max_tokens=2):
     """Return the virtual duration of a turn of one call, which starts in a commit interval."""
     simulation, request = session.fleet.simulation, session.build_request()
     messages += request.body["messages"]
-    request.body |= {"messages": list(messages), "max_tokens": 2, "tool_choice": "none"}
+    request.body |= {"messages": list(messages), "max_tokens": max_tokens, "tool_choice": "none"}
+    request.body |= {"ignore_eos": True, "stream": True}
     request.headers["x-plas-request-id"] = str(len(messages))
     del request.body["simulation"]
     simulation.run_for(10)
@@ -50,6 +53,23 @@ def session(start_fleet, monkeypatch):
 def test_first_call_waits_for_no_commit_interval_and_no_poll(session):
     messages = []
     assert max(run_turn(session, messages) for _ in range(4)) < INTERVAL_S / 4
+
+
+def test_probe_of_the_model_overlaps_a_first_call(session, monkeypatch):
+    find_wrong_model, simulation = health.CircuitBreaker.find_wrong_model, session.fleet.simulation
+    get_time, nanoseconds = ModelClock.get_time, count()  # A callback takes no virtual time.
+    monkeypatch.setattr(ModelClock, "get_time", lambda c: get_time(c) + next(nanoseconds) * 1e-9)
+    waits_s, messages = [], []
+
+    async def record_wait(*arguments):
+        started_at, error = simulation.now, await find_wrong_model(*arguments)
+        waits_s.append(simulation.now - started_at)
+        return error
+
+    monkeypatch.setattr(health.CircuitBreaker, "find_wrong_model", record_wait)
+    for _ in range(4):
+        run_turn(session, messages, max_tokens=20)
+    assert waits_s == [0] * 4
 
 
 def test_first_call_waits_for_the_interval_while_the_store_is_slow(session):

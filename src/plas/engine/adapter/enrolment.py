@@ -405,6 +405,8 @@ class Enrolment:
                 if connections and not completion.finish_reason:
                     self._poller.add_stream(attempt_id, connections[-1])
                     self._host.add_poll(engine, self._read_streams)
+                    if not dispatch.attained_service_us:  # It can be all of a short program.
+                        self._breaker.start_model_probe()
             if needs_update:
                 self._host.update_engine(engine, engine.advance)
                 self._host.flush_first_call(dispatch)

@@ -98,6 +98,8 @@ class CircuitBreaker:
         """Set during an `IDLE_PROBE_INTERVAL_S`."""
         self._check_result: asyncio.Future[bool] = asyncio.Future()
         self._model_probe = SharedProbe(self._fetch_model_list)
+        self._early_probe: tuple[float, asyncio.Task[list[Model] | ServerError]] | None = None
+        """The time and the task of the latest `start_model_probe`."""
 
     async def check_health(self) -> bool:
         """Return whether the server works, so that a failure was the request's own.
@@ -122,8 +124,15 @@ class CircuitBreaker:
         # A server can repeat the request's `model`, and a proxy can name any of its deployments.
         if self._listed_at > answered_at and self._disqualification is None:
             return None
-        error = await self.refresh_model_list()
+        requested_at, probe = self._early_probe or (-math.inf, None)
+        if probe is None or probe.done() or requested_at <= answered_at:
+            probe = self._model_probe.start_probe()
+        error = self._apply_model_list(await asyncio.shield(probe))
         return error if isinstance(error, ModelMismatchError) else None
+
+    def start_model_probe(self) -> None:
+        """Call this after a first output, so that `find_wrong_model` need not wait for a probe."""
+        self._early_probe = self._host.clock.get_time(), self._model_probe.start_probe()
 
     async def refresh_model_list(self) -> ServerError | None:
         """Update `ServerInfo.variants` with a probe that starts after this call."""

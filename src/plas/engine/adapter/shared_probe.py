@@ -19,13 +19,17 @@ class SharedProbe(Generic[_ResultT]):
         self._delayed_task: asyncio.Task[_ResultT] | None = None
 
     async def fetch_result(self) -> _ResultT:
+        return await asyncio.shield(self.start_probe())
+
+    def start_probe(self) -> asyncio.Task[_ResultT]:
+        """Other callers can share the task, so it must not be cancelled."""
         if (task := self._delayed_task) is None:
             task = asyncio.create_task(self._run_probe(self._tasks.copy()))
             if self._tasks:
                 self._delayed_task = task
             self._tasks.add(task)
             task.add_done_callback(self._tasks.discard)
-        return await asyncio.shield(task)
+        return task
 
     async def _run_probe(self, earlier_tasks: set[asyncio.Task[_ResultT]]) -> _ResultT:
         if earlier_tasks:
