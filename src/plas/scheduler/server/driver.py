@@ -38,6 +38,7 @@ from plas.scheduler.server.model_publisher import ModelPublisher
 from plas.scheduler.server.output import send_output
 from plas.scheduler.server.peers import Peers
 from plas.scheduler.server.pipeline import (
+    IDLE_MESSAGES_PER_S,
     MAX_COMMITS_IN_FLIGHT,
     CommitPipeline,
     choose_commit_interval_s,
@@ -325,8 +326,10 @@ class SchedulerServer:
             has_servers = any(pool.engines.has_servers() for pool in pools)
             utilization = (time.thread_time() - initial_cpu_s) / delay_s
             self._cycles_per_commit = 2 if utilization > BUSY_UTILIZATION else 1
+            messages_per_s = (self._message_count - initial_message_count) / delay_s
+            self._pipeline.backoff.update_interval(delay_s, messages_per_s < IDLE_MESSAGES_PER_S)
             self._commit_interval_s = choose_commit_interval_s(
-                (self._message_count - initial_message_count) / delay_s,
+                messages_per_s,
                 self._pipeline.commit_duration_s,
                 self.config.time_scale if has_servers else None,
                 utilization,

@@ -8,12 +8,15 @@ from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 
 from plas.scheduler.core.lookups import PendingLookup
+from plas.scheduler.server.commit_backoff import CommitBackoff
 from plas.scheduler.shard import Shard
 from plas.store.interface import Batch, Lookup, Outcome, Store, StoreUnavailableError
 
 # A commit spends most of its time waiting for the network, the disk and the standbys, in which the
 # store can already execute the next ones.
 MAX_COMMITS_IN_FLIGHT = 6
+MAX_CONGESTED_COMMITS = 2
+"""In a store that lacks CPU time, further ones only poll for their predecessors."""
 MAX_BYTES_IN_FLIGHT = 16 << 20
 """A heartbeat can wait for this much data at the store's disk, or at its link to the standbys."""
 # Each commit has a fixed cost in CPU and disk flushes, so a busy scheduler spaces its commits.
@@ -63,6 +66,8 @@ class CommitPipeline:
         """The size of the accepted requests whose commit has not ended. The server adds to it."""
         self.commit_duration_s = 0.0
         """A moving average."""
+        self.backoff = CommitBackoff()
+        self._backoff_timer: asyncio.TimerHandle | None = None
         self._in_flight_bytes = 0
         self._batch_bytes: dict[asyncio.Task[list[Outcome]], int] = {}
         """The size of each commit that the store has not answered."""
@@ -77,8 +82,10 @@ class CommitPipeline:
 
     def has_capacity(self) -> bool:
         """A new commit would overtake a repeated one and be repeated too, so none starts."""
+        max_count = MAX_CONGESTED_COMMITS if self.backoff.is_congested() else MAX_COMMITS_IN_FLIGHT
         return (
-            len(self._commits) < MAX_COMMITS_IN_FLIGHT
+            len(self._commits) < max_count
+            and self._backoff_timer is None
             and sum(self._batch_bytes.values()) < MAX_BYTES_IN_FLIGHT
             and not self._repeated_count
         )
@@ -110,6 +117,9 @@ class CommitPipeline:
         task.add_done_callback(self._handle_task_end)
         self._commits.append((list(batches), task, request_bytes))
         self._in_flight_bytes += request_bytes
+        if self.backoff.is_congested() and not has_remainder:
+            loop = asyncio.get_running_loop()
+            self._backoff_timer = loop.call_later(self.backoff.interval_s, self._end_backoff)
         return True
 
     def start_lookup(self, shard: Shard, has_interval: bool) -> None:
@@ -146,12 +156,18 @@ class CommitPipeline:
                 task.add_done_callback(lambda _task: self._on_task_end())
 
     def cancel_tasks(self) -> None:
+        if self._backoff_timer is not None:
+            self._backoff_timer.cancel()
         for _, commit_task, _ in self._commits:
             commit_task.cancel()
         for lookup_task in self._lookups:
             lookup_task.cancel()
         self._commits.clear()
         self._lookups.clear()
+
+    def _end_backoff(self) -> None:
+        self._backoff_timer = None
+        self._on_task_end()
 
     def _release_bytes(self, size_bytes: int) -> None:
         self.backlog_bytes -= size_bytes
@@ -172,6 +188,7 @@ class CommitPipeline:
         outcomes = await self._store.commit(batches)
         duration_s = time.monotonic() - started_at
         self.commit_duration_s += DURATION_SMOOTHING * (duration_s - self.commit_duration_s)
+        self.backoff.record_commit(duration_s, batches)
         return outcomes
 
     async def _commit_until_known(self, batches: list[Batch]) -> list[Outcome]:
