@@ -7,7 +7,7 @@ import math
 import weakref
 from collections import Counter
 from collections.abc import Callable, Coroutine
-from functools import partial
+from functools import lru_cache, partial
 from typing import Any
 
 import msgspec
@@ -78,6 +78,11 @@ TOKEN_DATA_OVERFLOW_CAUSE = (
 )
 
 logger = logging.getLogger(__name__)
+
+
+@lru_cache(maxsize=4096)
+def _derive_salt(secret: str, tenant: str) -> str:
+    return hmac.digest(secret.encode(), tenant.encode(), "sha256").hex()
 
 
 def _log_tier_change(spec: EngineSpec, previous: TierEstimate) -> None:
@@ -567,4 +572,4 @@ class Enrolment:
         return None if dispatch.sampling.shares_cache else self._compute_salt(dispatch.tenant)
 
     def _compute_salt(self, tenant: str) -> str:
-        return hmac.digest(self._config.secret.encode(), tenant.encode(), "sha256").hex()
+        return _derive_salt(self._config.secret, tenant)
