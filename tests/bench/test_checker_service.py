@@ -110,6 +110,16 @@ def test_cancelled_call_of_a_server_is_charged_its_ceiling(status, excess_us, ex
     assert run.list_failed_checks() == expected
 
 
+@pytest.mark.parametrize(("excess_us", "expected"), [(0, []), (1, ["overcharge"])])
+def test_cancelled_call_is_charged_the_recomputes_beyond_its_ceiling(excess_us, expected):
+    run = Run()
+    run.records[6:8] = [Streamed(7.0, *KEY, "b", "", False), Pending(7.0, *KEY, "b")]
+    run.records[9] = build_result(9.0, "b", 2, status="cancelled")
+    run.ledger[-1].ceiling_us, run.ledger[-1].unreported_us = 50 * GRANT_US, 70 * GRANT_US
+    run.set_final_total(4000 + 70 * GRANT_US + excess_us)
+    assert run.list_failed_checks() == expected
+
+
 @pytest.mark.parametrize(
     ("target", "expected"), [("host-1", []), ("gateway", ["overcharge"]), ("", ["overcharge"])]
 )

@@ -150,7 +150,9 @@ def check_service_ceiling(evidence: Evidence, program: ProgramLog) -> Iterator[V
             us for number, us in call.unreported_us.items() if number not in numbers
         )
         for number in numbers:
-            allowance_us += _compute_unused_grant_us(evidence, call, number)
+            # The bound of a server's recomputes can exceed the ceiling of the ledger's last line.
+            unreported_us = call.unreported_us.get(number, 0)
+            allowance_us += max(unreported_us, _compute_unused_grant_us(evidence, call, number))
     work_us = measure_work_us(program)
     if total.service_us > work_us + allowance_us:
         message = (
