@@ -17,6 +17,7 @@ from plas.bench.checker.reread import reread_program
 from plas.bench.checker.verdict import check_evidence
 from plas.bench.history import CallEvent, HistoryWriter, Outage, read_history
 from plas.client import AsyncClient
+from plas.scheduler.state.abandoned import Abandonment
 from scripts.scale_out.check import MAX_CLOCK_SKEW_S, OPEN_CALL_TIMEOUT_S
 from scripts.scale_out.fleet import derive_key
 from scripts.target_fleet.layout import FILE_PORT, ZONE_COUNT, Layout
@@ -24,6 +25,7 @@ from scripts.target_fleet.workload import Run
 
 CONCURRENT_TENANT_COUNT = 4
 CONCURRENT_PROGRAM_COUNT = 8
+ABANDONMENT_DELAY_S = 1.5 * Abandonment.CLIENT_LEFT.value
 OUTAGE_S = 60.0
 """A lost zone excuses waits and reruns only for this long."""
 
@@ -71,6 +73,8 @@ async def reread_tenants(urls: list[str], history_path: Path, output: HistoryWri
 
 def reread_worker(layout: Layout, run: Run, index: int, directory: Path) -> None:
     """This waits for the calls that are still open, so the ledgers are complete after it."""
+    # A poll keeps an abandoned call from its cancellation, even if no gateway has its prompt.
+    time.sleep(ABANDONMENT_DELAY_S)
     urls = layout.list_gateway_urls()
     with HistoryWriter(directory / f"reread-{run.name}-{index}.jsonl") as history:
         if run.loss_s is not None:
