@@ -106,6 +106,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [vacuum-writes](vacuum-writes.md): what 0.4.0 added to those bytes, and the floor.
 - [deferred-archive](deferred-archive.md): the latency that archived prompts add.
 - [prompt-path](prompt-path.md): a prompt's path to a real server, and a saturated gateway.
+- [prompt-pages](prompt-pages.md): long chains, fan-outs, copies and cache misses.
 - [volatile-prompts](volatile-prompts.md): prompts that are not stored.
 - [wakeup-pacing](wakeup-pacing.md): pacing the event loop's wakeups.
 - [call-path-cost](call-path-cost.md): the CPU cost of the fixes in 0.4.0.
