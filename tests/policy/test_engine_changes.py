@@ -5,6 +5,7 @@ from unittest.mock import patch
 import msgspec
 import pytest
 
+from plas.policy.eligibility import EngineIndex
 from plas.policy.engines import EngineLoad
 from plas.protocol.engines import EngineStatus
 from tests.policy.test_deadlines import StoreFleet
@@ -54,3 +55,12 @@ def test_removed_reserved_engine_gets_no_call_before_the_next_pass():
         remove_engine(fleet, engine)
     calls = [fleet.submit_call(f"p{index}", 100) for index in range(200)]
     assert all(fleet.bound_engines[call] not in removed for call in calls)
+
+
+def test_loss_of_every_engine_rebuilds_the_index_rarely():
+    fleet, update = StoreFleet(ENGINE_COUNT), EngineIndex.update_engines
+    fleet.run_pass(fleet.now + 1)
+    with patch.object(EngineIndex, "update_engines", autospec=True, side_effect=update) as updates:
+        for load in list(fleet.policy._pool.loads):
+            remove_engine(fleet, load.handle)
+    assert updates.call_count < ENGINE_COUNT / 4 and not fleet.policy._pool.index.all.engines

@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Container
+from functools import cached_property
 from operator import attrgetter, mul
 from typing import NamedTuple
 
@@ -223,7 +224,7 @@ class EnginePool:
         self.loads: list[EngineLoad] = []
         self.added_loads: list[EngineLoad] = []
         self.by_name: dict[str, EngineLoad] = {}
-        self.index: EngineIndex[EngineLoad] = EngineIndex()
+        self._last_index: EngineIndex[EngineLoad] = EngineIndex()
         self.reserved: list[EngineLoad] = []
         """Those with `is_reserved`."""
         self.least_loaded: EngineLoad | None = None
@@ -235,6 +236,12 @@ class EnginePool:
         self._exclusion_counts: Counter[str] = Counter()
         """By tenant, the engines that exclude it. No count is 0."""
         self._measured_terms: list[StepTerms] = []
+
+    @cached_property
+    def index(self) -> EngineIndex[EngineLoad]:
+        """A change of `loads` discards it, so the engines of a lost host share one update."""
+        self._last_index = self._last_index.update_engines(self.loads)
+        return self._last_index
 
     @staticmethod
     def get_load(engine: EngineHandle) -> EngineLoad:
@@ -254,7 +261,7 @@ class EnginePool:
             engine.policy_state = None
             load.is_usable = False
             (self.added_loads if load in self.added_loads else self.loads).remove(load)
-            self.index = self.index.update_engines(self.loads)
+            vars(self).pop("index", None)
             self._count_exclusions(load.excluded_tenants, ())
             self.reserved = [item for item in self.reserved if item is not load]
             self.update_least_loaded()
@@ -354,7 +361,7 @@ class EnginePool:
             load.is_usable, self.by_name[load.spec.name] = True, load
         self.loads += self.added_loads
         self.added_loads.clear()
-        self.index = self.index.update_engines(self.loads)
+        vars(self).pop("index", None)
         specs = [load.spec for load in self.loads]
         measured_specs = [spec for spec in specs if spec.confidence] or specs
         self._measured_terms = list(map(_compute_step_terms, measured_specs))
