@@ -68,3 +68,12 @@ def test_admitted_stream_survives_a_handover_with_a_full_backlog(
         fleet.simulation.run_for(10)
     fleet.simulation.run_until(stream.done, 200, "no reply")
     assert stream.result().error_code is None
+
+
+def test_concurrent_requests_for_all_tenants_share_their_pages(fleet, usage_replies):
+    read_call_counts(fleet)
+    page_count = len(usage_replies)
+    requests = [start_request(fleet, Request("GET", "/v1/usage")) for _ in range(40)]
+    fleet.simulation.run_until(lambda: all(request.done() for request in requests), 60, "no reply")
+    assert all(len(request.result().body["tenants"]) == len(TENANTS) for request in requests)
+    assert len(usage_replies) <= 10 * page_count

@@ -32,6 +32,7 @@ from plas.protocol.usage import (
     add_totals,
     remove_duplicates,
 )
+from plas.runtime.budget import CpuBudget
 
 USAGE_TIMEOUT_S = 10.0
 MAX_QUEUED_TENANTS = 32
@@ -81,6 +82,7 @@ class UsageApi:
         self._gateway = gateway
         self._tenant_queries = QueryCoalescer(self._collect_records)
         self._fleet_queries = QueryCoalescer(self._collect_records, is_serial=True)
+        self._fleet_bodies = QueryCoalescer(self._build_fleet_body, is_serial=True)
 
     async def get_usage(self, exchange: Exchange) -> None:
         """Answer with exact totals or with 503, because a partial sum would be billed."""
@@ -89,20 +91,38 @@ class UsageApi:
         if filters.get("tenant", caller) != caller:
             self._gateway.authenticator.check_operator(exchange)
         tenant, days = filters.get("tenant", None if is_operator else caller), _parse_days(filters)
-        has_queue = self._tenant_queries.count_queued_queries() >= MAX_QUEUED_TENANTS
-        if tenant is None or (has_queue and days is None):
-            records = await self._fleet_queries.fetch_result((days is not None, None))
+        if tenant is None:
+            body = await self._fleet_bodies.fetch_result((filters.get("model"), days))
+        else:
+            body = await self._build_body(tenant, filters.get("model"), days)
+        if body is None:
+            message = f"a shard did not report its usage within {USAGE_TIMEOUT_S:g} s"
+            raise HttpError(503, "shards_unavailable", message, retry_after_s=1.0)
+        exchange.respond(200, body)
+
+    async def _build_body(self, tenant: str, model: str | None, days: range | None) -> bytes | None:
+        if days is None and self._tenant_queries.count_queued_queries() >= MAX_QUEUED_TENANTS:
+            records = await self._fleet_queries.fetch_result((False, None))
         else:
             records = await self._tenant_queries.fetch_result((days is not None, tenant))
         if records is None:
-            message = f"a shard did not report its usage within {USAGE_TIMEOUT_S:g} s"
-            raise HttpError(503, "shards_unavailable", message, retry_after_s=1.0)
-        bodies = []
-        for name in sorted(records) if tenant is None else [tenant]:
-            body = _build_tenant_body(name, records.get(name, []), filters.get("model"), days)
+            return None
+        body = _build_tenant_body(tenant, records.get(tenant, []), model, days)
+        return msgspec.json.encode(UsageResponse([body]))
+
+    async def _build_fleet_body(self, key: tuple[str | None, range | None]) -> bytes | None:
+        """Requests share it, and only one is built at a time, since it can take 100 MB."""
+        model, days = key
+        if (records := await self._fleet_queries.fetch_result((days is not None, None))) is None:
+            return None
+        bodies, budget = [], CpuBudget()
+        for name in sorted(records):
+            body = _build_tenant_body(name, records[name], model, days)
             bodies.append(msgspec.Raw(msgspec.json.encode(body)))
-            await asyncio.sleep(0)  # The days of all tenants would delay the gateway's calls.
-        exchange.respond(200, msgspec.json.encode({"tenants": bodies}))
+            if budget.is_spent():
+                await asyncio.sleep(0)
+                budget = CpuBudget()
+        return msgspec.json.encode({"tenants": bodies})
 
     async def _collect_records(
         self, key: tuple[bool, str | None]
