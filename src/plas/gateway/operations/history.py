@@ -33,8 +33,11 @@ from plas.gateway.operations.shard_states import (
 )
 from plas.protocol.slots import ShardAddress
 from plas.protocol.statistics import GetStats, ShardStats
+from plas.runtime.timers import compute_aligned_delay_s
 
 SAMPLE_INTERVAL_S = 3
+MAX_SHIFT_S = 0.15
+"""Samples move towards the same instant on all gateways, at which a shard builds one reply."""
 HISTORY_S = 1800
 MAX_EVENTS = 200
 MAX_UNWATCHED_SHARDS = 32
@@ -152,7 +155,8 @@ class FleetHistory:
             shards, now = observe_shards(self._gateway.owners.slot_map, stats_by_shard), time.time()
             self._add_samples(shards, now)
             self._add_events(shards, now)
-            await asyncio.sleep(SAMPLE_INTERVAL_S)
+            shift_s = compute_aligned_delay_s(SAMPLE_INTERVAL_S) - SAMPLE_INTERVAL_S
+            await asyncio.sleep(SAMPLE_INTERVAL_S + max(-MAX_SHIFT_S, min(shift_s, MAX_SHIFT_S)))
 
     async def fetch_stats(self, requests: Iterable[tuple[ShardAddress, GetStats]]) -> StatsByShard:
         """Return the replies to `requests`, and add their reports of rejections."""

@@ -3,6 +3,7 @@
 import math
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Protocol, TypeVar
 
 from plas.protocol import rpc
@@ -43,6 +44,7 @@ from plas.scheduler.server.peers import Peers
 from plas.scheduler.server.pipeline import (
     CommitPipeline,
 )
+from plas.scheduler.server.sample_cache import SampleCache
 from plas.scheduler.server.server_assigner import ServerAssigner
 from plas.scheduler.server.shard_failures import ShardFailures
 from plas.scheduler.server.stats_queries import Query, StatsQueries
@@ -129,6 +131,7 @@ class MessageHandler:
         self._pipeline = pipeline
         self._inbox = inbox
         self._server_assigner = ServerAssigner()
+        self._samples = SampleCache()
         self._queries = StatsQueries(self._send_stats, scheduler.read_clock)
 
     def queue_messages(self, connection: rpc.Connection, messages: list[ToScheduler]) -> bool:
@@ -296,7 +299,8 @@ class MessageHandler:
             return
         if scan is not None:
             with contain_errors("statistics", f"the statistics of shard {shard.index}"):
-                connection.send(self._build_stats(shard, query.request, scan))
+                build_reply = partial(self._build_stats, shard, query.request, scan)
+                connection.send(self._samples.get_or_build(query.request, shard.epoch, build_reply))
                 return
         self._send_internal_error(connection, request_id, "the statistics have failed")
 
