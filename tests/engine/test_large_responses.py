@@ -102,6 +102,18 @@ def test_open_stream_keeps_its_log_probabilities_compressed():
     assert size_bytes < collector.size_bytes // 4
 
 
+def test_encoded_result_releases_the_body_of_its_response():
+    collector = TokenCollector()
+    tracemalloc.start()
+    try:
+        collector.add_chunk(build_chunk([{"token": "a" * 2000}] * 2000), False)
+        collector.encode_result()
+        size_bytes, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert size_bytes < collector.size_bytes // 4
+
+
 @settings(derandomize=True, deadline=None)
 @given(st.lists(st.lists(st.text(max_size=30), max_size=4)), st.integers(0, 20))
 def test_collector_returns_its_entries_from_any_offset(token_lists, offset):
@@ -115,4 +127,5 @@ def test_collector_returns_its_entries_from_any_offset(token_lists, offset):
             encoded = collector.encode_values(LOGPROBS_CHANNEL, offset)
             assert b"\n" not in encoded and json.loads(encoded) == entries[offset:]
         stored_entries = decode_token_data(collector.encode_result()).logprobs
+        assert json.loads(collector.encode_values(LOGPROBS_CHANNEL, offset)) == entries[offset:]
     assert [json.loads(bytes(entry)) for entry in stored_entries] == entries

@@ -72,6 +72,18 @@ def test_result_beyond_the_budget_is_fetched_again_by_its_id(scripted, monkeypat
     assert scripted.gateway.owners.large_results._held_bytes == 0
 
 
+def test_repeat_does_not_time_out_while_its_shard_sends_large_results(start_scripted):
+    scripted = start_scripted(gateway=GatewaySettings(outcome_timeout_s=1000.0))
+    request, submit = scripted.send("POST", PATH, BODY), scripted.owner.receive(calls.Submit)
+    owners = scripted.gateway.owners
+    [operation] = owners.cells.iterate_operations()
+    [(other_request, _)] = start_calls(scripted, 1)
+    operation.unconfirmed_since -= 2000.0
+    scripted.loop.call(owners._check_deadlines, operation)
+    scripted.owner.send_call(submit, text=TEXT)
+    assert read_content(other_request) == read_content(request) == TEXT
+
+
 def test_client_that_leaves_frees_its_held_result(scripted):
     (first_request, _), (request, submit) = start_calls(scripted, 2)
     request.close()

@@ -352,7 +352,10 @@ class Owners:
         if now >= operation.wait_deadline:
             self._stop_waiting(operation)
         timeout_s = self.settings.outcome_timeout_s
-        deadline = (operation.unconfirmed_since or now) + timeout_s
+        waited_since = operation.unconfirmed_since or now
+        if operation.connection is not None:  # The owner sends large results one after another.
+            waited_since = max(waited_since, operation.queue.large_result_at)
+        deadline = waited_since + timeout_s
         if now >= deadline:
             self.fail(operation, build_timeout_error(operation.request.shard, timeout_s))
         else:
@@ -400,7 +403,7 @@ class Owners:
             self.fail(operation, convert_exception(error, type(reply).__name__))
 
     def _hold_large_result(self, operation: Operation, reply: ResultReply) -> None:
-        operation.unconfirmed_since = None
+        operation.unconfirmed_since, operation.queue.large_result_at = None, self._loop.time()
         if not self.large_results.add_reply(operation, reply):
             del self._operations_by_id[reply.request_id]
             operation.connection = None  # An `Unsubscribe` would give the result to a retry.

@@ -123,6 +123,8 @@ class ShardQueue:
         self.operations: dict[Operation, None] = {}
         """In order of arrival, so that a call is resent after its dependencies."""
         self.abandonments = RecentAbandonments()
+        self.large_result_at = 0.0
+        """When the shard's last large result has arrived."""
         self.deferred: deque[Operation] = deque()
         """Resends that an overloaded owner has rejected."""
 

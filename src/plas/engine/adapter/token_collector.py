@@ -8,7 +8,7 @@ import zstandard
 
 from plas.engine.adapter.chunks import Chunk
 from plas.protocol.engines import LOGPROBS_CHANNEL, PROMPT_TOKEN_IDS_CHANNEL, TOKEN_IDS_CHANNEL
-from plas.protocol.token_data import COMPRESSION_LEVEL
+from plas.protocol.token_data import COMPRESSION_LEVEL, decode_token_data
 
 BLOCK_BYTES = 128 << 10
 """An open stream keeps its log probabilities compressed, in blocks of about this size."""
@@ -47,8 +47,7 @@ class TokenCollector:
         self._encoded = b""
 
     def add_chunk(self, chunk: Chunk, is_text_completion: bool) -> None:
-        """Raises `msgspec.DecodeError`."""
-        self._encoded = b""
+        """Raises `msgspec.DecodeError`. No chunk may follow the encoding of the result."""
         prompt_ids = _decode_ids(chunk.prompt_token_ids)
         for choice in chunk.choices or ():
             prompt_ids = prompt_ids or _decode_ids(choice.prompt_token_ids)
@@ -99,6 +98,8 @@ class TokenCollector:
             output.append(compressor.compress(piece))
             yield
         self._encoded = b"".join([*output, compressor.flush()])
+        if self._uncompressed_bytes > STEP_BYTES:  # They refer to the whole body of the response.
+            self._blocks, self._entries = [], []
 
     def _add_entries(self, entries: list[msgspec.Raw], size_bytes: int) -> None:
         if self._uncompressed_bytes >= BLOCK_BYTES:
@@ -118,7 +119,7 @@ class TokenCollector:
             elif offset < entry_count:
                 yield _join_entries(_decode_entries(b"[%b]" % _decompress(block))[offset:])
             offset -= entry_count
-        entries = self._entries
+        entries = self._entries or decode_token_data(self._encoded).logprobs
         step = 1 + len(entries) * STEP_BYTES // (1 + self._uncompressed_bytes)
         for start in range(max(offset, 0), len(entries), step):
             yield _join_entries(entries[start : start + step])

@@ -5,6 +5,7 @@ The others wait in their servers, under TCP's flow control. See journal/backpres
 
 import asyncio
 import time
+from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from itertools import islice
 from typing import Protocol
@@ -13,7 +14,7 @@ MIN_LARGE_BYTES = 256 << 10
 MAX_OPEN_RESPONSE_COUNT = 6
 SLICE_S = 0.005
 CHECK_INTERVAL_S = 0.25
-MIN_BYTES_PER_CHECK = 256 << 10
+MIN_BYTES_PER_CHECK = 128 << 10
 """A slower response queues again, so that a stalled server does not block the others."""
 
 
@@ -27,7 +28,7 @@ class ResponseGate:
     def __init__(self, is_blocked: Callable[[int], bool] = lambda _attempt_id: False) -> None:
         """A large response also waits while `is_blocked` returns true for its attempt's ID."""
         self._is_blocked = is_blocked
-        self._waiting: dict[Permit, Reader] = {}
+        self._waiting: OrderedDict[Permit, Reader] = OrderedDict()
         self._open: dict[Permit, int] = {}
         """Each with its `received_bytes` at the last check."""
         self._timer: asyncio.TimerHandle | None = None
@@ -37,6 +38,8 @@ class ResponseGate:
         if permit not in self._open:
             reader.pause_reading()
             self._waiting[permit] = reader
+            if permit.was_open:  # Otherwise every response could be buffered in part.
+                self._waiting.move_to_end(permit, last=False)
             self._open_responses()
 
     def release_permit(self, permit: "Permit") -> None:
@@ -49,6 +52,7 @@ class ResponseGate:
         permits = (permit for permit in waiting if not self._is_blocked(permit.attempt_id))
         for permit in list(islice(permits, MAX_OPEN_RESPONSE_COUNT - len(self._open))):
             self._open[permit] = -MIN_BYTES_PER_CHECK  # It passes its first check.
+            permit.was_open = True
             waiting.pop(permit).resume_reading()
         if waiting and self._timer is None:
             self._timer = asyncio.get_running_loop().call_later(CHECK_INTERVAL_S, self._check_rates)
@@ -70,7 +74,7 @@ class Permit:
         self._gate = gate
         self.attempt_id = attempt_id
         self.received_bytes = 0
-        self.is_complete = False
+        self.was_open = self.is_complete = False
 
     def limit_reading(self, reader: Reader, received_bytes: int) -> None:
         """Call this after each read, with the size of the incomplete document or event."""
