@@ -1,9 +1,12 @@
 """However long the store is away, each commit has a bounded size."""
 
+import msgspec
 import pytest
 
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch
+from plas.protocol.message_sizes import measure_output
+from plas.protocol.moves import ProgramPage
 from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
 from plas.scheduler.state.commits import MAX_TRANSACTION_BYTES
@@ -50,3 +53,9 @@ def test_waiting_prompts_are_committed_in_pieces(harness, path):
     assert sum(len(batch.prompts) for batch in batches) == 20 * VALUE_BYTES
     assert max(batch.measure_bytes() for batch in batches) <= MAX_BATCH_BYTES
     assert all(harness.replies[1000 + index] for index in range(20))
+
+
+def test_page_of_a_moving_program_states_its_size_to_its_connection():
+    value = bytes(VALUE_BYTES)
+    page = ProgramPage(0, 0, "stored", 2, {1: value, 2: None}, [value, None], value)
+    assert measure_output(page) == pytest.approx(len(msgspec.msgpack.encode(page)), rel=0.01)

@@ -3,6 +3,7 @@
 from plas.protocol.calls import Call, CallState, Prompt, Results, TextDelta, TextDeltas
 from plas.protocol.engines import Dispatch
 from plas.protocol.frames import CommandFrame
+from plas.protocol.moves import ProgramPage
 
 MIN_BULK_BYTES = 64 << 10
 """From this size on, a final reply waits for its peer, and lets smaller messages pass."""
@@ -30,4 +31,7 @@ def measure_output(message: object) -> int:
     if type(message) is Prompt:
         outputs = (part.output for part in message.parts if part.output)
         return sum(len(part.content) for part in message.parts) + sum(map(measure_result, outputs))
+    if type(message) is ProgramPage:
+        values = message.snapshot, *message.prompts.values(), *message.results
+        return sum(len(value or b"") for value in values)
     return 0
