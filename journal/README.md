@@ -28,6 +28,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 
 - [layout](layout.md): the packages, their import contracts, and the size of the source.
 - [containment](containment.md): what an exception costs, and how a shard finds its cause.
+- [event-budgets](event-budgets.md): how long a scheduler's events take, and what bounds them.
 - [shard-protocol](shard-protocol.md): commits, replies and fencing.
 - [shard-assignment](shard-assignment.md): the hold-down of a slow scheduler, ties between schedulers, and the cost of statistics.
 - [shard-records](shard-records.md): what a shard remembers of abandoned calls, prompt text and usage.

@@ -1,0 +1,66 @@
+# The CPU time of one event
+
+## Problem
+
+A scheduler's lease lasts 3 s, and its heartbeat waits for the current event. In 0.5.0 an event handled whatever had arrived, so a
+backlog caused a takeover, and the next owner met the same backlog. The target is 100 ms.
+
+## Measuring
+
+`experiments/event_time/measure.py COMMAND` prints each role's longest callbacks with their stacks, and its peak memory. uvloop has no
+hook around a callback, and its debug mode measures wall time. The tool samples on `SIGPROF`, and tells callbacks apart by the
+interpreter's count of context switches. `many_programs.py` is a load for it. All times below are CPU times on a loaded machine of 32 cores.
+
+The fault simulation's `--bursts` counts Python function calls. The count is also the nodes' CPU clock, at 1 µs per call, so the budgets
+end at the same points in each replay. Its first run showed that the reads of several commits ended in one event of 185,000 calls.
+It omits hosts: a simulated engine plans again for each dispatch of a frame, which was all that it found there.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Count requests only, as before | Rejected. Their costs differ by orders of magnitude |
+| **A CPU budget in the driver, checked after each item** | Chosen. It also bounds kinds of work that nobody has measured |
+| The same budget inside the shard | Rejected on paper: the core reads no clock. It counts items or bytes per commit |
+| Handle requests while messages are left over | Rejected on paper. A retry would pass the `Unsubscribe` of its first request. Requests follow a *round* of messages |
+| Queue an `Unsubscribe` again at the end of the backlog, as before | Replaced. A result or a probe's answer could come between it and its request. It is now attached to that request |
+| Make a dashboard query wait for its scan | Rejected on paper. After 1 s the shard counts as unreachable, so the query gets the previous scan |
+| Query usage only by tenant | Rejected on paper. A gateway starts 50 queries per second, so further tenants share one query for all |
+| Yield after each tenant of the fleet's usage response, as before | Failed at 250,000 tenants: the responses overlapped, and the gateway took 2.9 GB. Requests now share one |
+| Freeze the measurements of idle tenants | Rejected on paper. Each change of a tenant would have to thaw it. The pass takes steps of 2,000 |
+
+## Results
+
+| Case | Longest event before | After |
+|---|---|---|
+| A result with 1,000 deleted follow-ups | 31,279 ms | 36 ms, and 101 ms at a load average of 99 |
+| 50 usage polls per second, 25,000 tenants | 13,263 ms, 3,909 MiB | Under 100 ms once it serves, 190 MiB |
+| The policy's measurement of 25,000 tenants | 163 ms | Not among the longest |
+| A resize's list of 40,000 live programs | 110 ms | Not among the longest |
+| The first commit after a takeover of 15,000 open calls without IDs | 1,707 ms, 1,266 MiB | 147 ms, 609 MiB |
+
+That first commit rewrote each program to log that its gateway was lost, which a new owner assumes anyway.
+
+## Cost
+
+A scheduler's CPU time per call at 1,500 calls/s, in three simultaneous pairs of `plas bench --api native`:
+
+| Change | Without it, µs | With it, µs |
+|---|---|---|
+| Budgets and rounds in the inbox | 452, 456, 436 | 465, 451, 448 |
+| Steps in the shard, and usage by tenant | 452, 363, 376 | 453, 366, 375 |
+
+## What remains above 100 ms
+
+No attempt was made at these. With 15,000 open calls, none caused a takeover.
+
+| Event | Size | Time |
+|---|---|---|
+| A host's snapshot | 7,500 attempts in one shard | 270 ms |
+| A gateway's lost connection | 15,000 waiting calls in one shard | 140 ms |
+| A commit with the checkpoints of simulated engines, which its size omits | 2,048 calls of 10 KB | 150 ms |
+| The first compaction after a takeover | 400,000 programs | 880 ms |
+| The index of usage at a takeover | 250,000 tenants | 740 ms |
+| The balancer's plan | 1,100 engines in one shard | 490 ms |
+| The response for all tenants' usage | 250,000 tenants | 540 ms |
+| A node's first read of its configuration, before it serves | 25,000 API keys | 330 ms |
