@@ -48,6 +48,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 
 - [gateway-programs](gateway-programs.md): inferring the programs of stock clients.
 - [turn-latency](turn-latency.md): the commits before the first call of a turn.
+- [call-path](call-path.md): the same behind a proxy, and first calls that end the commit interval.
 - [session-programs](session-programs.md): explicit programs on the shard of their session.
 - [cell-outage](cell-outage.md): new conversations in another cell, and how their follow-ups find them.
 - [request-hash](request-hash.md): recognizing a repeat by its bytes, not by its translation.

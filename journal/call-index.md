@@ -18,7 +18,7 @@ in the shard of its program.
 - **Write.** The admitting commit logs the digest in the call's record. The entry stays in memory
   while the program is live, and gets a row when the program does. A program's rows are adjacent.
 - **Read.** The read that loads the named program also looks up the call keys of the requests that
-  wait for it. The first send of a generated ID to a live program needs no read.
+  wait for it. The first send of a generated ID to a live program needs no read, nor does [a resend to a new successor](call-path.md#changes).
 - **Resize.** The rows travel in a program's first page. A target that misses asks the source, which
   names the program to move. A program with a running attempt stays, and the source answers from its
   own index.
