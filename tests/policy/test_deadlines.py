@@ -10,9 +10,10 @@ from hypothesis import strategies as st
 from plas.policy.deadlines import DeadlinePlacement
 from plas.policy.shares import TenantShares
 from plas.policy.store_model import find_tiers
-from plas.protocol.engines import EngineStatus, Finished
+from plas.protocol.engines import EngineSpec, EngineStatus, Finished
 from plas.protocol.segments import pack_segment
 from plas.protocol.tiers import AGE_BIN_COUNT, LoadProfile, StoredContext, TierEstimate
+from plas.scheduler.state.entities import EngineHandle
 from tests.policy.policy_harness import LONG_PROGRAM_US, THRESHOLD_S, TYPICAL_PROGRAM_US, PlasFleet
 
 LOADS = LoadProfile((1.0,) * AGE_BIN_COUNT, (3e-6,) * AGE_BIN_COUNT)
@@ -364,6 +365,40 @@ def test_call_that_moves_prefers_an_engine_of_the_same_host():
     fleet.add_engine(1).incarnation += 1
     fleet.add_engine(2)
     assert fleet.get_engine_index(fleet.submit_follow_up(parent)) == 2
+
+
+def add_server(fleet, index, host):
+    spec = EngineSpec(
+        index, f"e{index}", 1_000_000, can_preempt=False, tiers=SHARED, is_server=True
+    )
+    fleet.policy.add_engine(engine := EngineHandle(spec, host), fleet.now)
+    fleet.engines.append(engine)
+
+
+def test_call_that_moves_prefers_any_host_that_has_its_text():
+    fleet = StoreFleet(0)
+    add_server(fleet, 0, host=0)
+    (call,) = fleet.start_programs("p", 1, pause_s=60)
+    add_server(fleet, 1, host=1)
+    fleet.policy.remove_engine(fleet.engines[0], fleet.now)
+    fleet.finish_call(call := fleet.submit_follow_up(call), COMPLETED)
+    fleet.policy.remove_engine(fleet.engines[1], fleet.now)
+    add_server(fleet, 2, host=0)
+    fleet.submit_call("neighbor", 100)
+    fleet.run_pass(fleet.now + 60)
+    add_server(fleet, 3, host=2)
+    assert fleet.get_engine_index(fleet.submit_follow_up(call)) == 2
+
+
+def test_each_sample_of_candidates_has_every_host():
+    fleet = StoreFleet(0)
+    for index in range(60):
+        add_server(fleet, index, host=index // 20)
+    fleet.run_pass(fleet.now + 1)
+    call = fleet.submit_call("p", 100)
+    for _ in range(4):
+        candidates = fleet.policy._pool.sample_candidates(call)
+        assert {load.handle.incarnation for load in candidates} == {0, 1, 2}
 
 
 UNRELIABLE_LOADS = LoadProfile((0.3,) * AGE_BIN_COUNT, LOADS.token_s)

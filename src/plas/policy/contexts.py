@@ -49,6 +49,8 @@ class ProgramState(msgspec.Struct, gc=False, eq=False):
     loads: list[EngineLoad] = []
     """The engines that hold one of its contexts, as far as they have reported."""
     last_load: EngineLoad | None = None
+    server_hosts: tuple[int, ...] = ()
+    """The `incarnation` of each host of real servers that has received the text of its prompts."""
     branches: dict[str, Branch] = {}
     """The recent branches, by the ID of their latest call."""
     call_count: int = 0
@@ -307,6 +309,8 @@ class ContextTracker:
             self._branch_returns.return_count += 1
         state.bound_count += 1
         state.last_load = load
+        if load.spec.is_server and load.handle.incarnation not in state.server_hosts:
+            state.server_hosts += (load.handle.incarnation,)
         if load not in state.loads:
             state.loads.append(load)
         load.calls[call] = None

@@ -47,6 +47,9 @@ MIN_WEIGHT = 0.015
 """A call's own delay counts this much more, so that calls with ample slack balance the load."""
 HOST_CHANGE_S = 0.02
 """Another engine host has to receive and scan the text of the whole history."""
+TEXT_COST_PER_TOKEN = 3e-7
+"""That text also takes its CPU time and its cache, whatever the call's slack is.
+See journal/prompt-pages.md."""
 PREFILL_MARGIN = 1.2
 """A prefill shares its steps with decodes, so the store has its context this much later."""
 RESERVED_ENGINE_SHARE = 1 / 16
@@ -155,7 +158,9 @@ class DeadlinePlacement(Placement):
         most_tokens = self._store.count_cached_tokens(usable, stored, now)
         late_s = max(min(now - call.wait_started_at, -urgency.slack_s), 0.0)
         max_recompute_s = HORIZON_STEPS * self._step_s + RECOMPUTE_WEIGHT * late_s
-        hosts = {load.handle.incarnation for load in copies}
+        server_hosts = get_program_state(call.member).server_hosts
+        hosts = server_hosts or {load.handle.incarnation for load in copies}
+        text_cost = TEXT_COST_PER_TOKEN * call.parent_tokens if server_hosts else 0.0
         best, best_cost = None, math.inf
         for load in loads:
             cached_tokens, load_s = self._store.predict_start(load, copies, stored, now)
@@ -172,9 +177,10 @@ class DeadlinePlacement(Placement):
                 continue
             step_s = load.advance_slack(now)
             own_s = _predict_delay_s(load, step_s, load_s, now) + prefill_s
+            cost = 0.0
             if load.handle.incarnation not in hosts:
-                own_s += HOST_CHANGE_S
-            cost = (self._compute_weight(tolerance_s) + MIN_WEIGHT) * own_s
+                own_s, cost = own_s + HOST_CHANGE_S, text_cost
+            cost += (self._compute_weight(tolerance_s) + MIN_WEIGHT) * own_s
             cost += ENGINE_TIME_WEIGHT * (load_s + prefill_s) + RECOMPUTE_WEIGHT * recompute_s
             if cost >= best_cost:
                 continue

@@ -1,8 +1,9 @@
 """The load of a shard's engines."""
 
+import itertools
 import math
-from collections import Counter
-from collections.abc import Container
+from collections import Counter, defaultdict
+from collections.abc import Container, Iterator
 from functools import cached_property
 from operator import attrgetter, mul
 from typing import NamedTuple
@@ -359,8 +360,14 @@ class EnginePool:
     def apply_changes(self) -> None:
         for load in self.added_loads:
             load.is_usable, self.by_name[load.spec.name] = True, load
-        self.loads += self.added_loads
-        self.added_loads.clear()
+        if self.added_loads:
+            self.loads += self.added_loads
+            self.added_loads.clear()
+            # Each sample of consecutive candidates must have every host, for `server_hosts`.
+            counters: defaultdict[int, Iterator[int]] = defaultdict(itertools.count)
+            self.loads.sort(
+                key=lambda load: next(counters[load.handle.incarnation]) * load.spec.is_server
+            )
         vars(self).pop("index", None)
         specs = [load.spec for load in self.loads]
         measured_specs = [spec for spec in specs if spec.confidence] or specs

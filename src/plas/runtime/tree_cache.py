@@ -69,8 +69,11 @@ class TreeCache(Generic[KeyT, ValueT]):
     def discard_group(self, group: Group[KeyT, ValueT]) -> None:
         """The group also ignores all later values."""
         group.is_discarded = True
-        for tree in list(group.all_trees):
-            self._remove_tree(tree)
+        group.values.clear()
+        group.trees.clear()
+        while group.all_trees:
+            del self._trees[tree := group.all_trees.pop()]
+            self.cached_bytes -= tree.size_bytes
 
     def _evict_trees(self) -> None:
         while self.cached_bytes > self._max_bytes:
