@@ -110,6 +110,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [prompt-path](prompt-path.md): a prompt's path to a real server, and a saturated gateway.
 - [prompt-pages](prompt-pages.md): long chains, fan-outs, copies and cache misses.
 - [volatile-prompts](volatile-prompts.md): prompts that are not stored.
+- [idle-cost](idle-cost.md): the CPU time of an idle fleet, and what limits that of a call.
 - [wakeup-pacing](wakeup-pacing.md): pacing the event loop's wakeups.
 - [call-path-cost](call-path-cost.md): the CPU cost of the fixes in 0.4.0.
 - [call-rate-limit](call-rate-limit.md): where the time and the bytes go at 20,000 calls per second, and what limits them.
