@@ -64,7 +64,7 @@ These changes were not timed singly. The shares are those of their role's profil
 | A small frame is encoded in one call | 3 to 5% of a scheduler |
 | A pattern reads vLLM's metrics, and each tenant's salt is kept | 2% of a host |
 
-With stock agents of 470 KB behind HAProxy, at 97 calls/s on one gateway and shard, d8e64f20 took 1,498 and 1,469 millicores in two pairs, and the code beside it 1,502 and 1,449.
+With stock agents of 470 KB behind HAProxy, at 97 calls/s on one gateway and shard, d8e64f20 took 1,498, 1,469 and 1,577 millicores in three pairs, and the code beside it 1,502, 1,449 and 1,572.
 That code also had the shorter path of first calls, whose cost these changes offset.
 
 **A fifth less per call is out of reach this way.** Under `perf`, 62% of a host, 71% of a scheduler and 41% of a gateway are the interpreter, and 15 to 26% the kernel. No Python function has over 7% of a host or a scheduler
