@@ -116,3 +116,18 @@ The 36.5 s are an error of the measure: the ledger shows that call waiting insid
 The resends took about 1 s here, so we did not spread them over time, which could only delay the last one.
 
 **Cost.** A host or gateway that is silent for 24 to 30 s now loses its streams. An idle connection of the proxy gets a probe every 5 s instead of 10.
+
+## The engines of a returning shard
+
+Three of four such runs, and one cell of 1,333 servers, also had a few calls that were sent just after the loss and then waited for 35 to 58 s. The ledgers put them inside surviving servers,
+which the orphaned shard had just lost to other shards. It returned with 7 s of backlog, and both sides filled those servers before they saw each other's calls.
+
+| How the engines left | Fix |
+|---|---|
+| A host gave them away after 7.5 s without a lease, but a takeover behind a store's failover takes 7 to 10 s | Within its own cell, the host waits for 5 s more |
+| The balancer lent them, because the new owner's average demand started at 0 and omitted its held calls | The average starts at the first measurement, which counts those calls |
+
+The next run had a takeover after 7.9 s, no attachment, and no stall over 27.3 s, even with the attempts that full servers returned. The three runs with attachments had 36 to 42 s by that measure.
+The runner now counts a call's time as a wait for a server once a surviving gateway has its request.
+
+**Cost.** A host that cannot reach one shard of its cell leaves that shard's engines idle for 12.5 s instead of 7.5.

@@ -5,13 +5,15 @@ from collections import Counter
 
 import msgspec
 
+from plas.runtime.config import GatewaySettings
+
 MIN_TRACED_STALL_S = 20.0
 STALL_LIMIT_S = 35
 LISTED_STALL_COUNT = 20
 FAILOVER_S = 15.0
 """A request that is sent this long after the loss cannot be dispatched to a lost host."""
-PROXY_RESEND_S = 20.0
-"""Until this long after the loss, a response is that of the first gateway that got the request."""
+RESPONSE_START_S = GatewaySettings().keep_alive_interval_s
+"""A stream without output starts this long after its request has reached a gateway."""
 
 
 class RequestTrace(msgspec.Struct, array_like=True, gc=False):
@@ -46,10 +48,13 @@ def divide_stall(stall: StallTrace, loss_s: float) -> dict[str, float]:
     started_s = min(max(stall.started_s, loss_s), stall.ended_s)
     times_s = stall.attempt_times_s or (math.inf,) * 4
     queued_s, bound_s, sent_s, token_s = (min(max(t, started_s), stall.ended_s) for t in times_s)
-    runnable_s, request = queued_s, stall.requests[-1]
-    if request.sent_s > loss_s + FAILOVER_S or request.responded_s < loss_s + PROXY_RESEND_S:
-        recovered_s = max(started_s, request.sent_s, loss_s + FAILOVER_S)
-        runnable_s = min(queued_s, max(recovered_s, times_s[-1] - stall.max_wait_s))
+    request = stall.requests[-1]
+    arrived_s = request.sent_s
+    if arrived_s <= loss_s + FAILOVER_S:  # The proxy can have resent it from a lost gateway.
+        has_waited = request.responded_s < times_s[-1]
+        arrived_s = max(arrived_s, request.responded_s - has_waited * RESPONSE_START_S)
+    recovered_s = max(started_s, arrived_s, loss_s + FAILOVER_S)
+    runnable_s = min(queued_s, max(recovered_s, times_s[-1] - stall.max_wait_s))
     return {
         "before_loss": started_s - stall.started_s,
         "outage": runnable_s - started_s + stall.ended_s - token_s,

@@ -5,13 +5,13 @@ from unittest.mock import Mock
 
 import pytest
 
-from plas.engine.host.attachments import RETURN_TICKS, Attachments
+from plas.engine.host.attachments import TAKEOVER_TICKS, Attachments
 from plas.protocol.slots import CellEntry, build_initial_map
 
 SLOT_MAP = build_initial_map([CellEntry(2)])
 
 
-@pytest.mark.parametrize(("delay_ticks", "expected_count"), [(2, 0), (RETURN_TICKS + 1, 1)])
+@pytest.mark.parametrize(("delay_ticks", "expected_count"), [(2, 0), (TAKEOVER_TICKS + 1, 1)])
 def test_first_shard_after_an_outage_gets_only_the_engines_of_much_later_ones(
     delay_ticks, expected_count
 ):
@@ -28,3 +28,20 @@ def test_first_shard_after_an_outage_gets_only_the_engines_of_much_later_ones(
         first.is_available, second.is_available = tick >= 50, tick >= 50 + delay_ticks
         attachments.tick(SLOT_MAP, True, tick / 4)
     assert hosted.assign_group.call_count == expected_count
+
+
+@pytest.mark.parametrize(("has_shard", "expected_tick"), [(True, TAKEOVER_TICKS), (False, 0)])
+def test_engine_waits_for_the_takeover_of_its_shard_unless_that_was_removed(
+    has_shard, expected_tick
+):
+    def create_group(shard):
+        return SimpleNamespace(cell=0, shard=shard[1], engines={}, dispatches={}, is_available=True)
+
+    attachments = Attachments("host", 0, create_group)
+    hosted = Mock(assigned_groups=[attachments.get_group((0, 0))] * has_shard)
+    attachments.engines[0], hosted.engine.spec.engine, tick = hosted, 0, -50
+    while not hosted.assign_group.called:
+        hosted.is_stranded.return_value = tick >= 0
+        attachments.tick(SLOT_MAP, True, 0.0)
+        tick += 1
+    assert tick - 1 == expected_tick

@@ -124,8 +124,8 @@ def test_stall_is_divided_among_its_causes(sent_s, attempt_times_s, expected_par
     assert list(divide_stall(stall, loss_s=100).values()) == expected_parts_s
 
 
-@pytest.mark.parametrize(("responded_s", "outage_s"), [(112, 13), (125, 38)])
-def test_wait_in_a_full_server_is_no_outage_if_the_gateway_has_survived(responded_s, outage_s):
+@pytest.mark.parametrize(("responded_s", "outage_s"), [(112, 13), (135, 23), (141, 38)])
+def test_wait_in_a_full_server_behind_a_surviving_gateway_is_no_outage(responded_s, outage_s):
     request = RequestTrace(102, responded_s=responded_s)
     stall = StallTrace(102, 141, [request], (140, 140, 140, 141), max_wait_s=39)
     parts_s = divide_stall(stall, loss_s=100)

@@ -120,3 +120,13 @@ def test_report_estimates_the_demand_of_a_backlog_from_a_sample(harness, monkeyp
     )
     assert [measure_demand() for _ in range(4)] == [pytest.approx(expected_demand)] * 4
     assert len(sampled_calls) == len(set(sampled_calls)) == CALL_COUNT
+
+
+def test_first_report_of_a_new_owner_has_its_whole_demand(harness):
+    def measure_demand():
+        [report] = harness.shard.sharing.build_report(0, harness.now).pools.values()
+        return report.demands[0]
+
+    expected_demand = [measure_demand() for _ in range(100)][-1]
+    harness.restart()
+    assert measure_demand() == pytest.approx(expected_demand)

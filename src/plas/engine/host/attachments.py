@@ -16,6 +16,9 @@ SEARCH_TICKS = 8
 """A host that has lost all of its shards tries another cell for this many heartbeats."""
 RETURN_TICKS = 5
 """After an outage of all shards, the others get this many heartbeats to follow the first one."""
+TAKEOVER_TICKS = 20
+"""While the host's cell has a working shard, a failed one gets this many more heartbeats. Its
+takeover can follow a failover of the store, and its backlog then needs all of its engines."""
 
 logger = logging.getLogger(__name__)
 
@@ -38,7 +41,7 @@ class Attachments:
         """Whether a slot map has had the host's cell. Until then, a resize can still add it."""
         self._search_tick = SEARCH_TICKS * xxh3_64_intdigest(host.encode())
         self._searched_cell: int | None = None
-        self._available_tick_count = 0
+        self._available_tick_count = self._stranded_tick_count = 0
 
     def get_group(self, shard: ShardAddress) -> EngineGroup:
         if shard not in self.groups:
@@ -88,11 +91,14 @@ class Attachments:
         available = [g for g in self.get_used_groups(slot_map).values() if g.is_available]
         available = [group for group in available if group.cell == self._cell] or available
         self._available_tick_count = self._available_tick_count + 1 if available else 0
+        self._stranded_tick_count = self._stranded_tick_count + 1 if stranded and available else 0
         if not stranded:
             self._searched_cell = None
         elif not available:
             self._search_other_cells(slot_map)
         elif self._available_tick_count > RETURN_TICKS:
+            if available[0].cell == self._cell and self._stranded_tick_count <= TAKEOVER_TICKS:
+                stranded = [hosted for hosted in stranded if not hosted.assigned_groups]
             for hosted in stranded:
                 group = available[hosted.engine.spec.engine % len(available)]
                 logger.info(

@@ -35,6 +35,8 @@ MIN_VARIANT_DEMAND = 1e-12
 MAX_SAMPLED_CALL_COUNT = 8192
 """A pool with more open calls estimates its demand from a part of its programs in each report."""
 
+_RUNNABLE_PHASES = (CallPhase.QUEUED, CallPhase.BOUND, CallPhase.HELD)
+
 
 class EngineSharing:
     def __init__(self, hosts: HostLinks, pools: ModelPools, limits: Limits) -> None:
@@ -138,8 +140,9 @@ class EngineSharing:
         calls = [call for call in calls if not call.program.record.is_batch]
         slot_count = sum(item.spec.max_num_seqs * item.share.fraction for item in engines)
         self._lacks_slots[pool.model] = weight * len(calls) > slot_count
+        # From 0, the average would let other shards borrow the engines of a new owner's backlog.
         return {
-            tokens: _average(weight * demand, previous.get(tokens, 0.0))
+            tokens: _average(weight * demand, previous.get(tokens, weight * demand))
             for tokens, demand in self._measure_demands(calls, engines).items()
         }
 
@@ -204,8 +207,8 @@ def _sample_scheduled_calls(pool: ModelPool, report_count: int) -> tuple[list[Op
     calls = [
         call
         for member, program in islice(pool.members.items(), report_count % stride, None, stride)
-        if member.scheduled_count
+        if member.runnable_count
         for call in program.open_calls.values()
-        if call.member is member and call.phase in (CallPhase.QUEUED, CallPhase.BOUND)
+        if call.member is member and call.phase in _RUNNABLE_PHASES
     ]
     return calls, stride
