@@ -1,6 +1,5 @@
 """Combines the samples, calls and verdicts of all machines."""
 
-import itertools
 import json
 from collections import Counter, defaultdict
 from collections.abc import Sequence
@@ -151,9 +150,9 @@ def summarize_slow_programs(results: list[WorkerResult], calls: list[np.ndarray]
 
 def summarize_hops(rows: list[dict[str, float]]) -> Sample:
     """Return by hop its p50, p90 and p99, and its mean in the 1% of calls with the longest path."""
-    columns = {name: np.array([row[name] for row in rows]) for name in (rows[0] if rows else ())}
-    own_s, path_s = sum(columns.get(name, 0) for name in hops.OWN_HOPS), sum(columns.values())
-    columns |= {"own": own_s, "transit": path_s - own_s, "path": path_s} if rows else {}
+    columns = {name: np.array([row[name] for row in rows]) for name in rows[0]}
+    own_s, path_s = sum(columns[name] for name in hops.OWN_HOPS), sum(columns.values())
+    columns |= {"own": own_s, "transit": path_s - own_s, "path": path_s}
     return {"calls": len(rows)} | {
         name: [
             *list_quantiles(values, PERCENTILES),
@@ -185,7 +184,8 @@ def summarize_path(
     offsets = hops.fetch_clock_offsets(layout)
     start_at, end_at = run.start_at + window_s[0], run.start_at + window_s[1]
     traces = hops.fetch_traces(layout, start_at, run.start_at + run.duration_s + 2)
-    timelines, rows, short_rows = hops.build_timelines(traces, offsets), ([], []), []
+    timelines, rows = hops.build_timelines(traces, offsets), defaultdict(list)
+    cells = {host.port: host.cell for host in layout.list_engine_hosts()}
     for index, (result, calls) in enumerate(zip(results, calls_by_worker, strict=True)):
         columns = CallRecord(*calls.T)
         times_s = run.start_at + columns.started_s.astype(float)
@@ -201,16 +201,12 @@ def summarize_path(
             )
             is_selected = start_at <= started_at < end_at and not call.retry_count
             if is_selected and (parts := hops.divide_path(call, started_at, timelines[trace_id])):
-                rows[int(call.is_first)].append(parts)
-                if call.program_index in result.short_programs:
-                    short_rows.append(parts)
+                groups = ["all", f"cell {cells[call.host_port]}", *["first"] * int(call.is_first)]
+                for group in groups + ["short"] * (call.program_index in result.short_programs):
+                    rows[group].append(parts)
     relayed = [r for x in results for r in x.relay_records if window_s[0] <= r[0] < window_s[1]]
     return {
-        "hops": {
-            "all": summarize_hops(rows[0] + rows[1]),
-            "first": summarize_hops(rows[1]),
-            "short": summarize_hops(short_rows),
-        },
+        "hops": {group: summarize_hops(items) for group, items in sorted(rows.items())},
         "relay": {
             "all": summarize_relay(relayed),
             "first": summarize_relay([record for record in relayed if record.is_first]),
@@ -236,9 +232,13 @@ def summarize_errors(errors: list[RequestError]) -> Sample:
     }
 
 
-def list_programs_without_path(result: WorkerResult, calls: np.ndarray) -> list[ShortProgram]:
+def replace_path(result: WorkerResult, calls: np.ndarray, uses_relay: bool) -> list[ShortProgram]:
+    """Give each call no path, or the time of the worker's next body through the relay."""
     call, count = CallRecord(*calls.T), max(result.short_programs, default=0) + 1
     path_s = call.total_s - call.server_total_s - call.shard_queue_s
+    if uses_relay and result.relay_records:
+        relay = RelayRecord(*np.transpose(sorted(result.relay_records)))
+        path_s -= relay.total_s.take(np.searchsorted(relay.started_s, call.started_s), mode="clip")
     sums_s = np.bincount(call.program_index.astype(int), path_s, count)
     return [(*item[:2], item[2] - sums_s[index]) for index, item in result.short_programs.items()]
 
@@ -331,9 +331,16 @@ def summarize_run(layout: Layout, run: Run, start_s: float, end_s: float) -> Sam
         "unreachable_machines": [host for host in layout.list_hosts() if host not in samples],
         "exited_processes": [name for sample in last_samples for name in sample["exited"]],
         "short_slowdown": summarize_slowdowns(programs),
-        "short_slowdown_without_path": summarize_slowdowns(
-            [*itertools.chain(*map(list_programs_without_path, results, calls_by_worker))]
-        ),
+        **{
+            f"short_slowdown_{name}": summarize_slowdowns(
+                [
+                    p
+                    for pair in zip(results, calls_by_worker, strict=True)
+                    for p in replace_path(*pair, uses_relay)
+                ]
+            )
+            for name, uses_relay in (("without_path", False), ("with_relay_path", True))
+        },
         "short_slowdown_by_client": {
             host: summarize_slowdowns(
                 [
