@@ -7,10 +7,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from plas.deploy.policies import POLICY_NAMES
+from plas.policy import binding
+from plas.policy.call_queue import CallQueue
 from plas.policy.heap import GroupedHeap
 from plas.policy.placement import Placement
 from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.engines import EngineStatus
+from plas.protocol.priority import Priority
 from plas.protocol.sampling import Sampling
 from plas.scheduler.state.entities import OpenCall
 from tests.policy.policy_harness import LONG_PROGRAM_US, THRESHOLD_S, Fleet, PlasFleet
@@ -174,3 +177,22 @@ def test_grouped_heap_returns_the_least_key_outside_the_skipped_groups(operation
             skipped = skipped | {value % 4} if name == "skip" else set()
         expected = min((key for item, key in keys.items() if item % 4 not in skipped), default=None)
         assert keys.get(heap.peek(skipped)) == expected
+
+
+def test_backlog_changes_its_class_over_several_rounds(monkeypatch):
+    monkeypatch.setattr(binding, "MAX_MOVES_PER_ROUND", 10)
+    fleet = PlasFleet(0)
+    fleet.add_engine(0, max_num_seqs=1, can_preempt=False)
+    for index in range(26):
+        fleet.submit_call(f"p{index}", 5000)
+    move_counts = []
+    with (
+        patch.object(binding, "compute_priority", return_value=Priority()),
+        patch.object(
+            CallQueue, "move_call", autospec=True, side_effect=CallQueue.move_call
+        ) as move,
+    ):
+        for _ in range(4):
+            fleet.run_pass(1)
+            move_counts.append(move.call_count)
+    assert move_counts == [10, 20, 25, 25]

@@ -43,6 +43,8 @@ from plas.protocol.settings import PolicySettings
 
 MAX_BINDINGS_PER_ROUND = 256
 """This bounds the event in which new engines take a backlog. The next round follows at once."""
+MAX_MOVES_PER_ROUND = 4096
+"""The same for an event in which a backlog changes its class or its order."""
 
 
 class CallBinder:
@@ -71,6 +73,8 @@ class CallBinder:
         self._overdue_wait_s = compute_overdue_wait_s(settings)
         self._index = pool.index
         """That of the last pass."""
+        self._move_count = 0
+        """The calls that the current round has moved within the queue."""
         self._timed_out_call: OpenCall | None = None
         """A call whose attempt has ended past the threshold. `place_arrival` follows."""
 
@@ -127,18 +131,19 @@ class CallBinder:
         self._contexts.bind_call(call, load, priority_class)
 
     def serve_queues(self, now: float) -> bool:
-        """Return false if it has stopped at `MAX_BINDINGS_PER_ROUND`."""
+        """Return false if it has stopped at `MAX_BINDINGS_PER_ROUND` or `MAX_MOVES_PER_ROUND`."""
+        self._move_count = 0
         self._queue.restore_skipped_calls(now)
         if self._index is not self._pool.index:
             self._apply_index()
         self._serve_promotions(now)
-        while (call := self._queue.get_expired_call(now)) is not None:
+        while self._can_move() and (call := self._queue.get_expired_call(now)) is not None:
             self._requeue_call(call, self._update_priority(call, FOREGROUND, now), now)
         max_count = MAX_BINDINGS_PER_ROUND
         for priority_class in filter(self._queue.has_calls, PriorityClass):
             if not (max_count := max_count - self._serve_queue(priority_class, max_count, now)):
                 return False
-        return True
+        return self._can_move()
 
     def handle_incomplete_attempt(
         self, call: OpenCall, report: Finished | None, now: float
@@ -196,6 +201,9 @@ class CallBinder:
             return Priority(weight=priority.weight)
         return priority
 
+    def _can_move(self) -> bool:
+        return self._move_count < MAX_MOVES_PER_ROUND
+
     def _apply_index(self) -> None:
         """A call that a new context length suffices for must not wait behind longer calls."""
         earlier, self._index = self._index, self._pool.index
@@ -241,10 +249,13 @@ class CallBinder:
         blocked: set[Restriction] = set()
         other_loads = self._pool.loads  # No blocked call can use these.
         while other_loads and (call := self._queue.get_first(priority_class, blocked)) is not None:
+            if not self._can_move():
+                break
             state = get_program_state(call.member)
             cached = self._contexts.find_cached_engine(call, state)
             if blocked and (key := self._spare_placement.get_restriction(call, cached)) in blocked:
                 self._queue.update_restriction(call, key)
+                self._move_count += 1
                 continue
             priority = self._update_priority(call, priority_class, now)
             if (new_class := priority.get_class()).value > priority_class.value:
@@ -291,6 +302,7 @@ class CallBinder:
         if (priority_class := priority.get_class()) in SPARE_CLASSES:
             key = call.program.record.attained_service_us
         self._queue.move_call(call, priority_class, key, expires_at)
+        self._move_count += 1
 
     def _skip_call(
         self, call: OpenCall, cached: EngineLoad | None, priority: Priority, now: float
