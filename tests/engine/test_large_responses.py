@@ -74,6 +74,21 @@ def test_stalled_responses_do_not_block_the_others():
     assert asyncio.run(asyncio.wait_for(request_behind_stalled_responses(), TIMEOUT_S)) == 1
 
 
+def test_stalled_server_cannot_fill_the_host_with_partial_responses(monkeypatch):
+    monkeypatch.setattr(response_gate, "CHECK_INTERVAL_S", 0.001)
+
+    async def count_started_responses():
+        gate, readers = ResponseGate(), [Mock() for _ in range(50)]
+        for reader in readers:
+            Permit(gate, server_index=1).limit_reading(reader, 8 << 20)
+        Permit(gate, server_index=2).limit_reading(other_reader := Mock(), MIN_LARGE_BYTES)
+        while not other_reader.resume_reading.called:
+            await asyncio.sleep(0.001)
+        return sum(reader.resume_reading.called for reader in readers)
+
+    assert asyncio.run(asyncio.wait_for(count_started_responses(), TIMEOUT_S)) <= 18
+
+
 def test_large_response_waits_in_its_server_while_the_gate_is_blocked():
     async def request_while_blocked():
         is_blocked, chunks = Mock(return_value=True), []

@@ -117,3 +117,22 @@ def test_stream_of_a_slow_client_skips_previews_and_ends_whole(scripted):
     parts = [choice["logprobs"]["content"] for choice in choices if choice.get("logprobs")]
     assert [entry for part in parts for entry in part] == entries
     assert len(parts) < len(entries)
+
+
+def test_last_events_of_a_response_repeat_its_large_log_probabilities(scripted):
+    entries = [{"token": f"{index:03}" * 3000} for index in range(100)]
+    body = {"model": "m", "input": "a", "stream": True, "include": ["message.output_text.logprobs"]}
+    request = scripted.send("POST", "/v1/responses", body)
+    scripted.owner.send_call(submit := scripted.owner.receive(calls.Submit), "running")
+    for index, entry in enumerate(entries[:90]):
+        delta = calls.TextDelta(submit.request_id, index, json.dumps([entry]), LOGPROBS_CHANNEL)
+        scripted.owner.send(delta)
+        scripted.owner.send_text(submit, index, "a")
+    token_data = zstandard.compress(json.dumps({"logprobs": entries}).encode())
+    scripted.owner.send_call(submit, text="a" * len(entries), token_data=token_data)
+    *_, text_done, part_done, item_done, completed = (
+        json.loads(event.partition("data: ")[2]) for event in request.read_remaining_events()
+    )
+    [item] = completed["response"]["output"]
+    for part in (text_done, part_done["part"], *item_done["item"]["content"], *item["content"]):
+        assert part["logprobs"] == entries

@@ -3,11 +3,14 @@
 from typing import Any
 
 import msgspec
+import zstandard
 
 from plas.protocol.chat import decompress_content
 from plas.protocol.engines import LOGPROBS_CHANNEL, PROMPT_TOKEN_IDS_CHANNEL, TOKEN_IDS_CHANNEL
 
 COMPRESSION_LEVEL = 1
+BLOCK_BYTES = 128 << 10
+"""An open stream keeps its log probabilities compressed, in blocks of about this size."""
 
 
 class TokenData(msgspec.Struct, gc=False):
@@ -26,7 +29,13 @@ class TokenData(msgspec.Struct, gc=False):
         }
 
 
+_compress = zstandard.ZstdCompressor(COMPRESSION_LEVEL).compress
 _decode = msgspec.json.Decoder(TokenData).decode
+
+
+def compress_block(data: bytes) -> bytes:
+    """The compressor's result occupies as much memory as its input until it is copied."""
+    return memoryview(_compress(data)).tobytes()
 
 
 def decode_token_data(data: bytes) -> TokenData:

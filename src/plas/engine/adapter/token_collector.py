@@ -7,11 +7,15 @@ import msgspec
 import zstandard
 
 from plas.engine.adapter.chunks import Chunk
+from plas.protocol.chat import decompress_content
 from plas.protocol.engines import LOGPROBS_CHANNEL, PROMPT_TOKEN_IDS_CHANNEL, TOKEN_IDS_CHANNEL
-from plas.protocol.token_data import COMPRESSION_LEVEL, decode_token_data
+from plas.protocol.token_data import (
+    BLOCK_BYTES,
+    COMPRESSION_LEVEL,
+    compress_block,
+    decode_token_data,
+)
 
-BLOCK_BYTES = 128 << 10
-"""An open stream keeps its log probabilities compressed, in blocks of about this size."""
 STEP_BYTES = 1 << 20
 
 
@@ -29,8 +33,6 @@ _decode_entries = msgspec.json.Decoder(list[msgspec.Raw]).decode
 _decode_columns = msgspec.json.Decoder(dict[str, list[msgspec.Raw] | None] | None).decode
 _decode_extension = msgspec.json.Decoder(_SglangExtension | None).decode
 _decode_ids = msgspec.json.Decoder(list[int] | None).decode
-_compress = zstandard.ZstdCompressor(COMPRESSION_LEVEL).compress
-_decompress = zstandard.ZstdDecompressor().decompress
 
 
 class TokenCollector:
@@ -103,8 +105,7 @@ class TokenCollector:
 
     def _add_entries(self, entries: list[msgspec.Raw], size_bytes: int) -> None:
         if self._uncompressed_bytes >= BLOCK_BYTES:
-            # The compressor's result occupies as much memory as its input until it is copied.
-            block = memoryview(_compress(_join_entries(self._entries))).tobytes()
+            block = compress_block(_join_entries(self._entries))
             self._blocks.append((len(self._entries), block))
             self._entries, self._uncompressed_bytes = [], 0
         self._entries += entries
@@ -115,9 +116,9 @@ class TokenCollector:
         """Yield results of `_join_entries`, which together have the entries from `offset` on."""
         for entry_count, block in self._blocks:
             if offset <= 0:
-                yield _decompress(block)
+                yield decompress_content(block)
             elif offset < entry_count:
-                yield _join_entries(_decode_entries(b"[%b]" % _decompress(block))[offset:])
+                yield _join_entries(_decode_entries(b"[%b]" % decompress_content(block))[offset:])
             offset -= entry_count
         entries = self._entries or decode_token_data(self._encoded).logprobs
         step = 1 + len(entries) * STEP_BYTES // (1 + self._uncompressed_bytes)

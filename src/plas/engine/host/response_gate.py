@@ -12,6 +12,8 @@ from typing import Protocol
 
 MIN_LARGE_BYTES = 256 << 10
 MAX_OPEN_RESPONSE_COUNT = 6
+MAX_STARTED_BYTES = 96 << 20
+"""With more in partly read responses, only a server that has none of them can start another."""
 SLICE_S = 0.005
 CHECK_INTERVAL_S = 0.25
 MIN_BYTES_PER_CHECK = 128 << 10
@@ -31,6 +33,8 @@ class ResponseGate:
         self._waiting: OrderedDict[Permit, Reader] = OrderedDict()
         self._open: dict[Permit, int] = {}
         """Each with its `received_bytes` at the last check."""
+        self._started: set[Permit] = set()
+        """Those that are or were open."""
         self._timer: asyncio.TimerHandle | None = None
         self.step_lock = asyncio.Lock()
 
@@ -38,21 +42,30 @@ class ResponseGate:
         if permit not in self._open:
             reader.pause_reading()
             self._waiting[permit] = reader
-            if permit.was_open:  # Otherwise every response could be buffered in part.
+            if permit in self._started:
                 self._waiting.move_to_end(permit, last=False)
             self._open_responses()
 
     def release_permit(self, permit: "Permit") -> None:
         self._waiting.pop(permit, None)
-        if self._open.pop(permit, None) is not None:
+        self._open.pop(permit, None)
+        if permit in self._started:
+            self._started.remove(permit)
             self._open_responses()
 
     def _open_responses(self) -> None:
         waiting = self._waiting
-        permits = (permit for permit in waiting if not self._is_blocked(permit.attempt_id))
+        is_full = sum(permit.received_bytes for permit in self._started) > MAX_STARTED_BYTES
+        busy_servers = {permit.server_index for permit in self._started if is_full}
+        permits = (
+            permit
+            for permit in waiting
+            if (permit in self._started or permit.server_index not in busy_servers)
+            and not self._is_blocked(permit.attempt_id)
+        )
         for permit in list(islice(permits, MAX_OPEN_RESPONSE_COUNT - len(self._open))):
             self._open[permit] = -MIN_BYTES_PER_CHECK  # It passes its first check.
-            permit.was_open = True
+            self._started.add(permit)
             waiting.pop(permit).resume_reading()
         if waiting and self._timer is None:
             self._timer = asyncio.get_running_loop().call_later(CHECK_INTERVAL_S, self._check_rates)
@@ -70,11 +83,11 @@ class ResponseGate:
 class Permit:
     """One response's use of the gate. It must be closed."""
 
-    def __init__(self, gate: ResponseGate, attempt_id: int = 0) -> None:
+    def __init__(self, gate: ResponseGate, server_index: int = 0, attempt_id: int = 0) -> None:
         self._gate = gate
-        self.attempt_id = attempt_id
+        self.server_index, self.attempt_id = server_index, attempt_id
         self.received_bytes = 0
-        self.was_open = self.is_complete = False
+        self.is_complete = False
 
     def limit_reading(self, reader: Reader, received_bytes: int) -> None:
         """Call this after each read, with the size of the incomplete document or event."""

@@ -278,7 +278,10 @@ class StreamedCompletion(Completion):
         self._renderer.add_token_result(call)
         if not self._has_sent_events:
             self._start_stream(call)
-        self._exchange.end_stream(self._renderer.render_stream_end(call))
+        *pieces, last_piece = self._renderer.render_last_pieces(call)
+        for piece in pieces:
+            self._exchange.write(piece)
+        self._exchange.end_stream(last_piece)
 
     def _open_template(self) -> None:
         self._template = template = self._renderer.open_template()

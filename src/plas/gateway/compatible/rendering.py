@@ -23,6 +23,8 @@ from plas.protocol.token_data import decode_token_data
 EncodedObject = Annotated[msgspec.Raw, msgspec.Meta(extra_json_schema={"type": "object"})]
 """Encoded, so that its depth inside a response cannot exceed the recursion limit."""
 
+MIN_SHARED_BYTES = 256 << 10
+
 _arguments_decoder = msgspec.json.Decoder(JsonObject)
 _PLACEHOLDER = secrets.token_hex()
 _ENCODED_PLACEHOLDER = msgspec.json.encode(_PLACEHOLDER)
@@ -58,6 +60,8 @@ class Renderer(ABC):
     slot_maps: SlotMapCache | None = None
     """Its model table supplies the index that a response ID of an earlier release contains."""
     _tokens: TokenStream | None = None
+    _shared_values: list[bytes] | None = None
+    """Set while `render_last_pieces` runs."""
     _channel: int | None = None
     """The channel of the last delta."""
 
@@ -158,6 +162,25 @@ class Renderer(ABC):
             elif late_text := texts[channel][len(self._sent_texts[channel]) :]:
                 events.append(self._render_late_arguments(channel, late_text))
         return b"".join(events) + self._render_final_events(call)
+
+    def render_last_pieces(self, call: Call) -> list[bytes]:
+        """Return `render_stream_end` in pieces, so that events share their large values."""
+        shared_values: list[bytes] = []
+        self._shared_values = shared_values
+        try:
+            pieces = self.render_stream_end(call).split(_ENCODED_PLACEHOLDER)
+        finally:
+            self._shared_values = None
+        pieces[1::2] = [shared_values[int(index)] for index in pieces[1::2]]
+        return pieces
+
+    def _share_values(self, values: list[msgspec.Raw]) -> list[msgspec.Raw]:
+        """Return what stands for `values` in the events that end a stream."""
+        if self._shared_values is None or sum(map(len, values)) < MIN_SHARED_BYTES:
+            return values
+        self._shared_values.append(b",".join(values))
+        index = b"%d" % (len(self._shared_values) - 1)
+        return [msgspec.Raw(_ENCODED_PLACEHOLDER + index + _ENCODED_PLACEHOLDER)]
 
     def _complete_open_part(self, parts: list[OutputPart], texts: dict[int, str]) -> bytes:
         """It precedes the rest of earlier parts, which the previews can have missed."""

@@ -42,6 +42,7 @@ from plas.gateway.compatible.responses_chain import (
     build_previous_response_error,
 )
 from plas.gateway.compatible.responses_tools import TOOL_SEARCH
+from plas.gateway.compatible.token_stream import SentLogprobs
 from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import HttpError
 from plas.protocol.calls import Admitted, Call
@@ -103,7 +104,7 @@ class ResponseRenderer(Renderer):
         self._input_readers: dict[int, InputReader] = {}
         self._verbatim_channels: set[int] = set()
         """The custom tool calls whose input is their whole arguments."""
-        self._logprobs: list[msgspec.Raw] = []
+        self._logprobs = SentLogprobs()
         """Those that the deltas of the last message have had."""
         self._item_offset = 0
         """Where the last item starts in the text of its channel."""
@@ -234,8 +235,8 @@ class ResponseRenderer(Renderer):
         name, fields = _REFUSAL_DELTA_FORMAT if is_refusal else _DELTA_FORMATS[type(item)]
         if channel == TEXT_CHANNEL:
             logprobs = self._tokens.take_values(LOGPROBS_CHANNEL) if self._tokens else []
-            self._logprobs += logprobs
-            fields += b',"logprobs":%b' % _encode(logprobs)
+            self._logprobs.add_array(encoded_logprobs := _encode(logprobs))
+            fields += b',"logprobs":%b' % encoded_logprobs
         values = (name, name, self._event_count, _encode(item.id), index, _encode(text), fields)
         self._event_count += 1
         return _DELTA_EVENT % values
@@ -255,7 +256,7 @@ class ResponseRenderer(Renderer):
 
     def _assign_logprobs(self, call: Call) -> None:
         """As on servers, one message has those of all tokens, also of reasoning and tool calls."""
-        logprobs = decode_token_data(call.token_data).logprobs
+        logprobs = self._share_values(decode_token_data(call.token_data).logprobs)
         for item in self._response.output:
             if isinstance(item, MessageItem) and isinstance(item.content[0], OutputText):
                 item.content[0].logprobs, logprobs = logprobs or msgspec.UNSET, []
@@ -297,7 +298,7 @@ class ResponseRenderer(Renderer):
                 item.content = [Refusal(text)]
                 events = render("refusal.done", content_index=0, refusal=text)
             elif isinstance(item, MessageItem):
-                logprobs, self._logprobs = self._logprobs, []
+                logprobs = self._share_values(self._logprobs.take_values())
                 item.content = [OutputText(text, [], logprobs or msgspec.UNSET)]
                 events = render("output_text.done", content_index=0, text=text, logprobs=logprobs)
             else:

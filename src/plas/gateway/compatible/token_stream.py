@@ -8,8 +8,9 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from plas.protocol.calls import TextDelta
+from plas.protocol.chat import decompress_content
 from plas.protocol.engines import LOGPROBS_CHANNEL
-from plas.protocol.token_data import TokenData
+from plas.protocol.token_data import BLOCK_BYTES, TokenData, compress_block
 
 _decode_logprobs = msgspec.json.Decoder(list[msgspec.Raw]).decode
 _decode_ids = msgspec.json.Decoder(list[int]).decode
@@ -61,3 +62,26 @@ class TokenStream:
             return False
         unsent_values[max(offset - sent_count, 0) :] = new_values[len(repeated) :]
         return True
+
+
+class SentLogprobs:
+    """Keeps the log probabilities that a later event repeats."""
+
+    def __init__(self) -> None:
+        self._blocks: list[bytes] = []
+        self._tail = bytearray()
+
+    def add_array(self, encoded_array: bytes) -> None:
+        if len(encoded_array) == len(b"[]"):
+            return
+        if len(self._tail) >= BLOCK_BYTES:
+            self._blocks.append(compress_block(bytes(self._tail)))
+            self._tail.clear()
+        self._tail += b"," if self._tail else b""
+        self._tail += memoryview(encoded_array)[1:-1]
+
+    def take_values(self) -> list[msgspec.Raw]:
+        """Each item has several values, with commas between them."""
+        pieces = [*map(decompress_content, self._blocks), bytes(self._tail)] if self._tail else []
+        self._blocks, self._tail = [], bytearray()
+        return list(map(msgspec.Raw, pieces))

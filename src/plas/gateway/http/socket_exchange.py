@@ -22,6 +22,7 @@ PROXY_REQUEST_TIME_HEADER = b"x-plas-request-time"
 PROXY_TIME_ERROR_S = 1.0
 """HAProxy truncates that time to whole seconds."""
 KERNEL_TIME_ERROR_S = 0.02
+MAX_COPIED_BYTES = 256 << 10
 MAX_REQUEST_AGE_S = 1000.0
 """Linux retransmits a segment for about this long."""
 
@@ -95,7 +96,13 @@ class SocketExchange(Exchange):
         self._unsent_start = self._take_output(data)
 
     def write(self, data: bytes) -> None:
-        if (connection := self.connection) is not None:
+        if (connection := self.connection) is None:
+            return
+        if len(data) > MAX_COPIED_BYTES and self.is_chunked:
+            connection.write(b"%b%x\r\n" % (self._take_output(b""), len(data)))
+            connection.write(data)
+            connection.write(b"\r\n")
+        else:
             connection.write(self._take_output(data))
 
     def get_chunk_socket(self) -> socket.socket | None:
