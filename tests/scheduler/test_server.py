@@ -55,7 +55,7 @@ class RecordingConnection:
     def __init__(self):
         self.error_codes = {}
         self.silent_ticks = 0
-        self.is_closed_by_peer = False
+        self.is_closed_by_peer = self.is_write_paused = False
 
     def send(self, message, size_bytes=0):
         if isinstance(message, Reply):

@@ -17,13 +17,13 @@ def measure_result(result: Call) -> int:
 
 def measure_output(message: object) -> int:
     """Return the size of a scheduler's message, or 0 for a type that is always small."""
+    if type(message) is CallState:
+        return measure_result(message.call)
     if type(message) is TextDeltas:
         return sum(map(len, message.batches))
     if type(message) is CommandFrame:
         dispatches = (command for command in message.commands if type(command) is Dispatch)
         return sum([len(item.prompt) + len(item.prompt_parts) for item in dispatches])
-    if type(message) is CallState:
-        return measure_result(message.call)
     if type(message) is TextDelta:
         return len(message.text)
     if type(message) is Results:

@@ -8,6 +8,8 @@ import msgspec
 TARGET_FRAME_BYTES = 64 << 10
 """A frame ends with the message that reaches this size."""
 MESSAGE_OVERHEAD_BYTES = 256
+MAX_JOINT_COUNT = 128
+"""So many messages without a stated size usually fit one frame, so one call encodes them."""
 MAX_JOINTLY_ENCODED_COUNT = 16
 """Most frames have a few small messages, which one call of the encoder serves faster."""
 
@@ -46,6 +48,7 @@ class Outbox:
 
     def add_sized_message(self, message: Any, size_bytes: int, is_bulk: bool) -> None:
         size_bytes = max(size_bytes, 1)  # `_stated_bytes` shows that a sized message waits.
+        assert size_bytes > 0
         self._stated_bytes += size_bytes
         self.bulk_bytes += size_bytes * is_bulk
         self.messages.append(_SizedMessage(message, size_bytes, is_bulk))
@@ -59,9 +62,15 @@ class Outbox:
                 self.messages.clear()
                 self._bulk_lead_bytes -= len(payload)
                 return len(payload).to_bytes(4) + payload
+        messages = self.messages
+        if len(messages) <= MAX_JOINT_COUNT and not (self._stated_bytes or self.urgent_messages):
+            payload = _encode(list(messages))
+            if len(payload) <= TARGET_FRAME_BYTES or len(messages) == 1:
+                messages.clear()
+                return len(payload).to_bytes(4) + payload
         parts = self._take_parts(self.urgent_messages) if self.urgent_messages else []
         if not parts and (self._bulk_lead_bytes > 0 or not self._bulk_messages):
-            parts = self._take_parts(self.messages)
+            parts = self._take_parts(messages)
         if not parts:
             bulk = self._bulk_messages.popleft()
             self._stated_bytes -= bulk.size_bytes

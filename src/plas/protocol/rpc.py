@@ -91,7 +91,7 @@ class Connection(asyncio.Protocol):
         self.peer_versions: Versions | None = None
         self._buffer = bytearray()
         self._outbox = Outbox()
-        self._is_flush_scheduled = self._is_write_paused = self._is_read_paused = False
+        self._is_flush_scheduled = self.is_write_paused = self._is_read_paused = False
         self._receive_s = 0.0
         self._is_closed_locally = False
         self.is_open = False
@@ -116,7 +116,7 @@ class Connection(asyncio.Protocol):
         self.handshake_ended.set()
         self.closed.set_result(None)
         self._outbox = Outbox()
-        self._is_write_paused = False
+        self.is_write_paused = False
         self.is_closed_by_peer |= exc is None and not self._is_closed_locally
         if self.is_open:
             self.is_open = False
@@ -131,10 +131,10 @@ class Connection(asyncio.Protocol):
             self._buffer += data[self._handle_frames(data) :]
 
     def pause_writing(self) -> None:
-        self._is_write_paused = True
+        self.is_write_paused = True
 
     def resume_writing(self) -> None:
-        self._is_write_paused = False
+        self.is_write_paused = False
         self._schedule_flush()
         self.on_progress()
 
@@ -157,7 +157,7 @@ class Connection(asyncio.Protocol):
 
     def send_urgent(self, message: Any) -> None:
         """Queue a small `message`, which passes the ordinary ones that cannot be written now."""
-        if not self._is_write_paused:
+        if not self.is_write_paused:
             if self._outbox.estimate_bytes() < TARGET_FRAME_BYTES // 2:
                 return self.send(message)  # It shares the next frame, which saves a system call.
             self.flush()
@@ -181,7 +181,7 @@ class Connection(asyncio.Protocol):
             self.close()
             return
         written_bytes = 0
-        while not (self._is_write_paused or self._transport.is_closing()):
+        while not (self.is_write_paused or self._transport.is_closing()):
             self._transport.write(frame := outbox.take_frame())
             written_bytes += len(frame)
             if not outbox:
@@ -200,7 +200,7 @@ class Connection(asyncio.Protocol):
 
     def has_backlog(self) -> bool:
         """Return whether a new message would wait for the peer, or for a later iteration."""
-        return self._is_write_paused or self._outbox.estimate_bytes() > MAX_FLUSH_BYTES
+        return self.is_write_paused or self._outbox.estimate_bytes() > MAX_FLUSH_BYTES
 
     def is_congested(self) -> bool:
         return self.has_backlog() and self.count_backlog_bytes() > CONGESTION_BYTES
@@ -260,7 +260,7 @@ class Connection(asyncio.Protocol):
             self._transport.resume_reading()
 
     def _schedule_flush(self) -> None:
-        if not (self._is_flush_scheduled or self._is_write_paused):
+        if not (self._is_flush_scheduled or self.is_write_paused):
             self._is_flush_scheduled = True
             self._loop.call_soon(self._run_scheduled_flush)
 

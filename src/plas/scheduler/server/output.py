@@ -6,8 +6,8 @@ from plas.protocol.engines import LOGPROBS_CHANNEL
 from plas.protocol.frames import CommandFrame
 from plas.protocol.message_sizes import MIN_BULK_BYTES, measure_output
 from plas.protocol.moves import Redirect
-from plas.protocol.outbox import MESSAGE_OVERHEAD_BYTES
 
+MAX_UNCOUNTED_BYTES = 4096
 MAX_RESULT_BACKLOG_BYTES = 64 << 20
 """Behind this much output, a gateway must fetch a large result from the store."""
 MAX_PREVIEW_BACKLOG_BYTES = 64 << 20
@@ -16,7 +16,9 @@ MAX_PREVIEW_BACKLOG_BYTES = 64 << 20
 
 def send_output(connection: rpc.Connection, message: AnyReply | CommandFrame) -> None:
     size_bytes = measure_output(message)
-    if size_bytes >= MIN_BULK_BYTES and isinstance(message, (CallState, Results, Prompt)):
+    if size_bytes <= MAX_UNCOUNTED_BYTES and not connection.is_write_paused:
+        connection.send(message)
+    elif size_bytes >= MIN_BULK_BYTES and isinstance(message, (CallState, Results, Prompt)):
         is_stored = not isinstance(message, Prompt)
         if is_stored and connection.count_backlog_bytes() > MAX_RESULT_BACKLOG_BYTES:
             connection.send(Redirect(message.request_id, map_version=-1))
@@ -27,7 +29,7 @@ def send_output(connection: rpc.Connection, message: AnyReply | CommandFrame) ->
         and _is_optional(message)
         and connection.count_backlog_bytes(includes_bulk=False) > MAX_PREVIEW_BACKLOG_BYTES
     ):
-        connection.send(message, size_bytes if size_bytes > 4 * MESSAGE_OVERHEAD_BYTES else 0)
+        connection.send(message, size_bytes)
 
 
 def _is_optional(message: AnyReply | CommandFrame) -> bool:
