@@ -81,6 +81,8 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 ## Store
 
 - [store-log](store-log.md): the append-only log.
+- [commit-budgets](commit-budgets.md): the size of commits, snapshots and replays.
+- [commit-backoff](commit-backoff.md): fewer commits on a saturated primary.
 - [store-failover](store-failover.md): failover of the replicated store.
 - [store-slow-members](store-slow-members.md): slow members, and a simulation of the election.
 - [external-standbys](external-standbys.md): proving replication on an external PostgreSQL.

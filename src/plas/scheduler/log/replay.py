@@ -114,6 +114,7 @@ def _apply_entry(programs: dict[str, _LoggedProgram], entry: Entry[msgspec.Raw])
     if entry.is_snapshot or (program := programs.get(entry.key)) is None:
         program = programs[entry.key] = _LoggedProgram(entry.is_snapshot)
     program.summaries += entry.summaries
+    entry.state = entry.state.copy()  # A view would keep the whole record in memory.
     if entry.call_updates is None:
         program.entries = [entry]
     else:

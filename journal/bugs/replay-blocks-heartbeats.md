@@ -1,0 +1,13 @@
+# A takeover's replay blocked its scheduler
+
+**Found by** a model, testing 0.5.0.
+
+**Symptom.** The replay of a large log was one event of seconds, in which the scheduler's other shards and its lease waited.
+A [grace period](schedulers-exchange-large-shard.md) excused that silence, and [could delay](pause-counts-as-replay.md) a failover by a minute.
+
+**Fix.** The replay and the takeover of the programs run in events of 1 MiB, and the grace period is gone. A shard with 30,000
+programs and about 450 MB of histories moved in 5 s, with one acquisition.
+
+**Cost.** None measured. The new owner still reads the whole log before it applies any of it: it had 1,149 MiB where the former had 891.
+
+**Test.** `tests/fault_simulation/test_slow_takeover.py`.
