@@ -135,6 +135,14 @@ def test_page_of_large_parts_ends_at_its_size_limit(harness, monkeypatch):
     assert (list_texts(prompt), list(map(len, host.pages))) == ([*texts, "f"], [1] * 4)
 
 
+def test_page_can_end_with_a_deleted_ancestor(harness, monkeypatch):
+    monkeypatch.setattr(prompt_read, "MAX_PAGE_TEXT_BYTES", 1)
+    host, texts = PromptHost(harness), complete_chain(harness, 3)
+    harness.send(calls.DeleteCall, "c1")
+    harness.submit("f", parent="c2", content=encode_texts("f"))
+    assert list_texts(*host.load_prompts(harness.host.take_commands(Dispatch))) == [*texts, "f"]
+
+
 def test_miss_of_a_host_needs_no_commit_if_the_shard_has_the_text(harness):
     harness.submit("c0", is_volatile=True)
     batches = harness.record_batches()

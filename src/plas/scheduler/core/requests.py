@@ -440,8 +440,12 @@ class RequestHandler:
                 submission.reserve_scan(self._commits, program, len(program.history))
             return plan_page(program, record, is_final, (), entries, max_part_count=None)
         if request.page_call_id not in (record.call_id, get_client_id(record)):
-            ancestor = _require_call(program, request.page_call_id)
-            record = ancestor.record if isinstance(ancestor, OpenCall) else ancestor
+            # It can be a deleted call, whose text stays for its descendants.
+            ancestor = submission.find_call(program, request.page_call_id)
+            if not isinstance(ancestor, CallSummary):
+                message = f"call {request.page_call_id!r} is no ancestor of {request.call_id!r}"
+                raise RequestError("call_not_found", message)
+            record = ancestor
         known_ids = frozenset(request.known_ids)
         return plan_page(program, record, request.page_has_output, known_ids, entries)
 
