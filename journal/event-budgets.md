@@ -39,7 +39,14 @@ It omits hosts: a simulated engine plans again for each dispatch of a frame, whi
 | A resize's list of 40,000 live programs | 110 ms | Not among the longest |
 | The first commit after a takeover of 15,000 open calls without IDs | 1,707 ms, 1,266 MiB | 147 ms, 609 MiB |
 
-That first commit rewrote each program to log that its gateway was lost, which a new owner assumes anyway.
+With 40,000 programs of 25,000 tenants under polls, half of them deleted during a store outage, a takeover and a resize, the longest
+events of a scheduler, a gateway and a host take 56, 32 and 29 ms. The scheduler peaks at 241 MiB, and only the faults move a shard.
+
+With ten times as many, the polls move no shard either. The scheduler then has events of 240 ms and takes 1.9 GB, and the gateway 440 ms and
+566 MiB. A takeover of that size had an event of 2.5 s, in two loops that now take steps. The run that would have measured that change reached
+its timeout first, as did the resize of that size, at about 400 programs per second.
+
+The first commit after a takeover rewrote each program to log that its gateway was lost, which a new owner assumes anyway.
 
 ## Cost
 
@@ -61,6 +68,7 @@ No attempt was made at these. With 15,000 open calls, none caused a takeover.
 | A commit with the checkpoints of simulated engines, which its size omits | 2,048 calls of 10 KB | 150 ms |
 | The first compaction after a takeover | 400,000 programs | 880 ms |
 | The index of usage at a takeover | 250,000 tenants | 740 ms |
+| The choice of the tenants whose measurements are logged | 250,000 tenants | 120 ms |
 | The balancer's plan | 1,100 engines in one shard | 490 ms |
 | The response for all tenants' usage | 250,000 tenants | 540 ms |
 | A node's first read of its configuration, before it serves | 25,000 API keys | 330 ms |
