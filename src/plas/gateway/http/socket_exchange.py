@@ -58,16 +58,15 @@ class SocketExchange(Exchange):
         self.response_headers = headers = self.response_headers + headers
         if not self.is_keep_alive:
             headers += b"Connection: close\r\n"
-        connection.write(
-            b"%bContent-Type: %b\r\nContent-Length: %d\r\n%b\r\n%b"
-            % (
-                STATUS_LINES[status],
-                content_type,
-                len(body),
-                headers,
-                b"" if self.method == "HEAD" else body,
-            )
-        )
+        fields = STATUS_LINES[status], content_type, len(body), headers
+        head = b"%bContent-Type: %b\r\nContent-Length: %d\r\n%b\r\n" % fields
+        if self.method == "HEAD":
+            connection.write(head)
+        elif len(body) <= MAX_COPIED_BYTES:
+            connection.write(head + body)
+        else:
+            connection.write(head)
+            connection.write(body)
         connection.end_exchange(self)
 
     def is_congested(self) -> bool:
