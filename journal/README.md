@@ -58,6 +58,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [stream-failures](stream-failures.md): what a server's failure costs a stream.
 - [stored-responses](stored-responses.md): retrieving and deleting one response.
 - [token-data](token-data.md): log probabilities and token IDs.
+- [backpressure](backpressure.md): connections, and large results at every hop.
 - [gateway-prompts](gateway-prompts.md): skipping the repeated part of a prompt.
 - [gateway-keyed-hash](gateway-keyed-hash.md): prompt keys that a client cannot make collide.
 - [gateway-limits](gateway-limits.md): bounded memory, and proxies.
