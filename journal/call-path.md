@@ -36,14 +36,17 @@ took 110 ms per commit, and there any further query lengthens every path.
 
 ## Result
 
-The path of a turn's first call in ms, p50 and p99, beside 0.5.0. The targets were ratios of 0.25 and 0.35.
+The path of a turn's first call in ms, p50 and p99, beside 0.5.0. **The targets, ratios of 0.25 and 0.35, were missed.** The ratios follow the load on the 32 cores, and the final code had no run on a quiet machine.
 
 | Load average | 0.5.0 | Now | Ratios |
 |---|---|---|---|
 | 14, without the lookup at the hint and the early probe | 85, 115 | 23, 46 | 0.27, 0.40 |
-| 44 | 108, 827 | 38, 759 | 0.35, 0.92 |
-| 49 | 100, 322 | 36, 168 | 0.36, 0.52 |
-| 90 | 135, 420 | 72, 334 | 0.53, 0.80 |
+| 28 | 92, 124 | 31, 50 | 0.34, 0.40 |
+| 35 | 93, 130 | 30, 57 | 0.32, 0.44 |
+| 36 | 99, 157 | 35, 77 | 0.35, 0.49 |
+| 44 to 115, eight runs | 100 to 301, 157 to 964 | 36 to 168, 81 to 889 | 0.35 to 0.56, 0.52 to 0.92 |
+
+In the runs at 28 to 36, the fleet took 3 to 5% less CPU time than 0.5.0: 13% more in the scheduler, and 30% less in the store. That includes all other changes of 0.6.0.
 
 In the first row, a follow-up took 35 instead of 46 ms. The medians of the first call's steps there add up to 21 ms:
 
@@ -69,7 +72,7 @@ With the proxy's headers, `plas bench --mock-servers` took 7.2 ms of CPU time pe
 
 | Option | Why not |
 |---|---|
-| Handle every call's messages on arrival, and flush every result | A follow-up would gain about 15 of 35 ms. It needs a commit per event instead of per interval, and one-call programs set the p99 |
+| Handle every call's messages on arrival, and flush every result | A follow-up waits for timers in 17 of its 35 ms. It needs a commit per event instead of per interval, and one-call programs set the p99 |
 | Send the probe that precedes a result [without an ID](retries-without-ids.md) beside its commit, or skip it for a started stream | It costs 0.8 ms here. Either widens the window in which a gateway's failure repeats a call |
 | Keep connections to servers open | All of the time between the start of a request and the server's parsed body is 2.0 ms, most of it the server's. The close ends a polled stream without a poll |
 | A faster translation | Of 1.3 ms with warm caches, decoding takes 0.6, hashes 0.3 and joining 0.25. The rest of its 2.3 ms is cold caches |
