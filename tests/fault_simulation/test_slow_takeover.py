@@ -43,11 +43,23 @@ def test_slow_replay_causes_no_further_takeover(start_fleet, monkeypatch, replay
             yield driver.MAX_TAKEOVER_BYTES_PER_EVENT
         yield from take_over_programs(shard, replay)
 
+    def record_attach_state(_monitor, shard):
+        attach_states.append(shard.pools.is_attaching(clocks[-1]()))
+
+    def create_shard(server, *arguments):
+        clocks.append(server.read_clock)
+        return original_create_shard(server, *arguments)
+
+    attach_states, clocks = [], []
+    original_create_shard = driver.SchedulerServer._create_shard
+    monkeypatch.setattr(driver.SchedulerServer, "_create_shard", create_shard)
+    monkeypatch.setattr(driver.CellMonitor, "restore_lost_nodes", record_attach_state)
     monkeypatch.setattr(Shard, "take_over_programs", take_over_slowly)
     [first_owner] = owners
     first_owner.pause(LEASE_S * 1.5)
     fleet.simulation.run_for(60)
     assert len(owners) == 2
+    assert attach_states == [True]
 
 
 def test_pause_during_a_takeover_does_not_delay_the_next_failover(start_fleet, monkeypatch):

@@ -116,7 +116,7 @@ class Process(asyncio.AbstractEventLoop):
         asyncio._set_running_loop(self)
         try:
             for _ in range(MAX_CALLBACKS_PER_INSTANT):
-                if not ready:
+                if not ready or simulation.now < self._paused_until:
                     return
                 if not (handle := ready.popleft()).cancelled():
                     self.run_handle(handle)

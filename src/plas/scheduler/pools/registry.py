@@ -196,6 +196,13 @@ class ModelPools:
         engine_count = max(self._engine_count.get_maximum(), 1)
         return self._context.limits.live_programs_per_engine * engine_count
 
+    def postpone_attachment(self, delay_s: float) -> None:
+        """Hosts can attach only after the takeover's last step, which has ended `delay_s` late."""
+        self._attach_deadline += delay_s
+        self._holds_calls_until += delay_s
+        for pool in self:
+            pool.expects_engines_until += delay_s
+
     def is_attaching(self, now: float) -> bool:
         """Return whether the engines of the previous owner may still be about to attach."""
         return now < self._attach_deadline

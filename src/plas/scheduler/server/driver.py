@@ -157,7 +157,9 @@ class SchedulerServer:
         shard_count = self.slot_maps.get_shard_count()
         yield from replay.apply_records(acquisition.records)
         shard = self._create_shard(index, acquisition, replay)
+        created_at = self.read_clock()
         yield from shard.take_over_programs(replay)
+        shard.pools.postpone_attachment(self.read_clock() - created_at)
         is_removed = self.slot_maps.get_shard_count() <= index < shard_count
         if is_removed or recovery_version != self.recovery_version:
             shard.close()
