@@ -46,7 +46,7 @@ The path of a turn's first call in ms, p50 and p99, beside 0.5.0. **The targets,
 | 36 | 99, 157 | 35, 77 | 0.35, 0.49 |
 | 44 to 115, eight runs | 100 to 301, 157 to 964 | 36 to 168, 81 to 889 | 0.35 to 0.56, 0.52 to 0.92 |
 
-In the runs at 28 to 36, the fleet took 3 to 5% less CPU time than 0.5.0: 13% more in the scheduler, and 30% less in the store. That includes all other changes of 0.6.0.
+In the runs at 28 to 36, the fleet took 6 to 8% less CPU time than 0.5.0: 10 to 16% more in the scheduler, and 30% less in the store. That includes all other changes of 0.6.0.
 
 In the first row, a follow-up took 35 instead of 46 ms. The medians of the first call's steps there add up to 21 ms:
 
