@@ -40,7 +40,44 @@ The longest event in ms, when a host crashes under 128 programs of 300 calls wit
 | Its peak memory, MiB | 1,426 | 373 |
 | The other tenant | 44 of 71 requests got 503; waits of 4.6 s | None; 0.4 s |
 
-The 162 ms join the chunks of one body of 30 MB, and count its values. Both are single passes over new memory.
+The 162 ms join the chunks of one body of 30 MB, and count its values. The count now works in blocks.
+
+The code that first sent pages used 3.6, 4.7 and 4.6 s of a scheduler's CPU time for 6,000 calls in chains of 60, and its parent 4.0, 4.8 and 4.4 s at the same time.
+A host used 6.7, 8.9 and 8.4 s against 7.1, 9.6 and 8.6. The later budgets were not timed by themselves.
+
+## Ten times the size
+
+One run each, on 128 mock servers of one host. Every call ended, none ran again without a crash, and the load moved no shard.
+
+| Programs, chain and fan-out | Fault | Longest event of the scheduler and the host, ms | Their peak memory, MiB | All calls ended after, s |
+|---|---|---|---|---|
+| 13, 3,000 and 64 | The owner and the host crash | 60 and 118 | 144 and 206 | 32 |
+| 13, 300 and 640 | The host crashes during a store outage of 12 s | 67 and 39 | 80 and 102 | 50 |
+| 8, 3,000 and 64 | A resize from one shard to four | 49 and 32 | 107 and 154 | 18 |
+
+The fault simulation with deleted responses found that the shard refused a page that ended with a deleted ancestor, which stalled its call for ever.
+
+## Fewer copies among hosts
+
+In one cell of the target fleet, 29% of the follow-ups reached a host without their text, and 4.5% of the calls missed in a full cache. Over a shared store, two thirds of
+the follow-ups change their engine. The cost of a change of host was weighted by the call's urgency, so it was nearly zero for most, and it knew only the last host.
+
+These are simulations of one shard's largest model at load 0.50, with its 67 engines divided among three hosts for placement only. Only 9% of their calls are first calls,
+against 17% in the live cell, which began with resumed programs.
+
+| Cost of a new host per 100,000 tokens | Order of candidates | Follow-ups on a new host, % | Short programs' p99, seeds 0 and 1 |
+|---|---|---|---|
+| As before | By host | 11.6 and 11.5 | 2.98 and 2.73 |
+| As before | Interleaved | 11.3 | 2.89 |
+| 0, with all earlier hosts | By host | 11.4 | 2.84 |
+| 0.003 | By host | 9.7 | 2.83 |
+| 0.03 | By host | 8.2 | 2.83 |
+| 0.1 | By host | 7.7 and 7.9 | 2.95 and 2.59 |
+| 1 | By host | 7.5 | 2.87 |
+| 0.1 | Interleaved | 6.2 and 6.3 | 2.98 and 2.66 |
+
+The throughput was equal in all. The cost is now 0.03 with interleaved candidates, a pair that was not itself simulated. It has most of the gain, and binds a call less
+to its server if each server has its own host.
 
 ## Not built
 

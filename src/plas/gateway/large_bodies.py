@@ -22,6 +22,7 @@ MAX_INLINE_BYTES = 4 * 1024 * 1024
 MAX_UNPACED_BYTES = 8 * 1024 * 1024
 TENANT_BYTES_PER_S = 16 * 1024 * 1024
 MAX_DELAY_S = 20.0
+BLOCK_BYTES = 1 << 20
 BYTES_PER_VALUE = 32
 """Decoding and encoding one JSON value takes as long as this many bytes of a string."""
 MAX_UNPACED_VALUE_COUNT = MAX_UNPACED_BYTES // BYTES_PER_VALUE
@@ -158,7 +159,9 @@ def _count_values(gateway: Gateway, body: bytes) -> int:
 
 
 def _count_delimiters(data: bytes) -> int:
-    return int(stringzilla.bytesum(stringzilla.translate(data, _DELIMITER_TABLE)))
+    """A translation of the whole body would spend most of its time on page faults."""
+    blocks = (data[start : start + BLOCK_BYTES] for start in range(0, len(data), BLOCK_BYTES))
+    return sum(stringzilla.bytesum(stringzilla.translate(b, _DELIMITER_TABLE)) for b in blocks)
 
 
 def _remove_text(body: bytes) -> bytes:
