@@ -118,6 +118,8 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [call-path-cost](call-path-cost.md): the CPU cost of the fixes in 0.4.0.
 - [call-rate-limit](call-rate-limit.md): where the time and the bytes go at 20,000 calls per second, and what limits them.
 - [disk-limit](disk-limit.md): every byte that a call writes, and why a smaller WAL does not help a slow disk.
+- [long-backlog](long-backlog.md): 170,000 queued calls on full servers, through a takeover and a host's crash.
+- [unavailable-responses](unavailable-responses.md): every source of a 503, and which of them the target fleet can have met.
 - [scheduler-backlog](scheduler-backlog.md): the tail at that rate on tmpfs, and two cycles per commit.
 - [shard-cost](shard-cost.md): a scheduler's work per call, and its behaviour past saturation.
 - [scale-out](scale-out.md): runs on many machines.

@@ -17,6 +17,7 @@ It replaces a deadline that held the round trip for the duration of one fenced c
 |---|---|
 | A high quantile, or the mean, of a minute's round trips, to detect packet loss | After a slow minute of the store, a restarted scheduler would be the only fast one, and get every shard |
 | Moving a shard from a busy or slow processor | That scheduler was not saturated. With one shard per scheduler at 45% of a core, the shard's new owner would be at 90% |
+| The time for which a scheduler waits for a core, or its machine's steal time | Both rise with its own load, so on equally contended machines an idle scheduler would always look faster, and an overload would move shards |
 
 A link that is slow for under 2 s at a time therefore still keeps its shards.
 
