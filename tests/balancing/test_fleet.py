@@ -270,11 +270,13 @@ def test_one_shard_can_fill_all_slots_of_a_shared_server(start_fleet):
 @pytest.mark.parametrize("start_fleet", ["servers"], indirect=True)
 def test_token_count_is_answered_if_its_engine_has_left_the_shard(start_fleet, monkeypatch):
     async def count_slowly(_counter, command, _salt):
-        group = fleet.hosts["host-0"]._groups[0, 0]
-        group.attachment_commands += [AttachEngine(0, (1, 0), True)]
-        await asyncio.sleep(2)
-        group.attachment_commands += [DetachEngine(0)]
-        await asyncio.sleep(2)
+        host = fleet.hosts["host-0"]
+        group = host._groups[0, 0]
+        for order in (AttachEngine(0, (1, 0), True), DetachEngine(0)):
+            now = host.clock.get_time()
+            host._attachments.handle_command(group, order, host._links.slot_maps.current, now)
+            host._update_groups(now)
+            await asyncio.sleep(2)
         assert not group.engines
         return PromptCounted(command.engine, command.query_id, 7)
 

@@ -38,7 +38,8 @@ def test_imports_beyond_the_limit_are_repeated_later(harness, shard_count, page_
     for expected_count in (page_count, 0):
         remaining = import_pages(harness, remaining)
         assert len(remaining) == expected_count
-    assert max(len(batch.prompts) for batch in batches) == page_count * len(PROMPT)
+        assert sum(len(batch.prompts) for batch in batches) == page_count * len(PROMPT)
+        batches.clear()
 
 
 @pytest.mark.parametrize("next_index", [0, 1])

@@ -13,7 +13,7 @@ def test_stale_read_is_not_repeated_after_its_only_peer_has_disconnected():
     loader = ProgramLoader(
         has_store=True,
         commits=commits,
-        lookups=Mock(),
+        lookups=Mock(take_proof=lambda _: None),
         programs=Mock(live={}, find=lambda _: None),
         call_index=Mock(),
         aliases=Aliases(),
