@@ -11,6 +11,7 @@ from plas.engine.adapter.chunks import Choice, Chunk, Delta, Timings, Usage
 from plas.engine.adapter.conversation import AssembledPrompt, build_conversation, extend_prompt
 from plas.engine.adapter.server_load import ServerLoad
 from plas.protocol.calls import PromptPart
+from plas.protocol.chat import TOOLS_ROLE
 from plas.protocol.engines import Finished, Progress
 from plas.protocol.priority import Priority
 from plas.protocol.sampling import Sampling
@@ -156,9 +157,12 @@ def dispatch_unstreamed(harness, attempt_id, prompt):
     harness.advance_time(1.0)
 
 
+def extend_by_message(prompt, message):
+    return extend_prompt(prompt, [PromptPart(json.dumps([message]).encode(), None)])
+
+
 def extend_by_text(prompt, byte_count):
-    content = json.dumps([{"role": "user", "content": "x" * byte_count}]).encode()
-    return extend_prompt(prompt, [PromptPart(content, None)])
+    return extend_by_message(prompt, {"role": "user", "content": "x" * byte_count})
 
 
 def complete_unstreamed(harness, attempt_id, prompt_tokens):
@@ -187,3 +191,20 @@ def test_follow_ups_are_bounded_by_the_counts_of_their_parents(new_bytes, is_cha
     for attempt_id, parent in enumerate(parents, 3):
         dispatch_unstreamed(harness, attempt_id, extend_by_text(parent, new_bytes))
     assert bool(complete_unstreamed(harness, 3, CONTEXT_TOKENS // 8)) == is_charged
+
+
+@pytest.mark.parametrize("reveals_tool", [False, True])
+def test_count_of_a_parent_does_not_bound_a_follow_up_that_changes_its_tools(reveals_tool):
+    function = {"name": "large", "description": "x" * CONTEXT_TOKENS, "defer_loading": True}
+    tools = {"role": TOOLS_ROLE, "content": [{"type": "function", "function": function}]}
+    changes = {"tool_changes": [{"name": "large"}]} if reveals_tool else {}
+    message = {"role": "system", "content": "", "source_api": "messages"} | changes
+    harness = Harness("generic", max_num_seqs=4)
+    parents = [extend_by_text(extend_by_message(AssembledPrompt(), tools), 10) for _ in range(3)]
+    for attempt_id, parent in enumerate(parents):
+        dispatch_unstreamed(harness, attempt_id, parent)
+        complete_unstreamed(harness, attempt_id, 100)
+    for attempt_id, parent in enumerate(parents, 3):
+        dispatch_unstreamed(harness, attempt_id, extend_by_message(parent, message))
+    prompt_tokens = CONTEXT_TOKENS // 2 if reveals_tool else 100
+    assert bool(complete_unstreamed(harness, 3, prompt_tokens)) == reveals_tool

@@ -261,6 +261,8 @@ def _append_content(prompt: AssembledPrompt, content: bytes) -> None:
         prompt.json_bytes += len(outline.tools)
         prompt.has_message_tools |= b"{" in bytes(outline.tools)
         prompt.needs_adaptation |= outline.source_api is not None
+        if outline.tool_changes:  # A few bytes can reveal a tool that earlier counts have omitted.
+            prompt.count = PromptCount()
         if outline.role == TOOLS_ROLE:
             tools_count += 1
             prompt.tools = (
