@@ -208,3 +208,13 @@ def test_count_of_a_parent_does_not_bound_a_follow_up_that_changes_its_tools(rev
         dispatch_unstreamed(harness, attempt_id, extend_by_message(parent, message))
     prompt_tokens = CONTEXT_TOKENS // 2 if reveals_tool else 100
     assert bool(complete_unstreamed(harness, 3, prompt_tokens)) == reveals_tool
+
+
+@pytest.mark.parametrize(("duration_s", "output_share"), [(1, 0.4), (1000, 0.4), (1, 0.05)])
+def test_unstreamed_outputs_can_fill_the_cache_faster_than_predicted(duration_s, output_share):
+    harness, output_tokens = Harness("generic", max_num_seqs=4), int(output_share * CONTEXT_TOKENS)
+    for attempt_id in range(3):
+        harness.dispatch_call(attempt_id, sampling=Sampling(LONG_TOKENS), is_streaming=False)
+    harness.now += duration_s
+    result = harness.complete_request(0, Usage(10, output_tokens, {"cached_tokens": 0}))
+    assert bool(result.unconfirmed_service_us) == (3 * output_share > 1)

@@ -3,7 +3,8 @@
 No response reports that work. vLLM counts its preemptions but names no request, so each one counts
 for all open requests. Without that counter, the bound follows from the cache: a server preempts
 only if its cache is full, and has room to resume a request only after another one has ended.
-Until a response counts its prompt, each new byte of that is a token.
+Until a response counts its prompt, each new byte of that is a token. An opaque output counts with
+a multiple of its prediction, or of the rate that a response shows.
 """
 
 import math
@@ -14,6 +15,9 @@ from plas.engine.adapter.server_load import ServerLoad
 FULL_CACHE_SHARE = 0.9
 """The remainder covers partly used blocks, and the outputs since the latest load report."""
 MAX_REPORT_AGE_S = 2.0
+OUTPUT_RATE_MARGIN = 2
+MIN_UNPREDICTED_TOKENS = 64
+"""A shorter output shows no reliable rate."""
 MAX_PREEMPTION_COUNT = 1 << 16
 """Bounds the effect of one invalid report."""
 
@@ -28,17 +32,16 @@ class RecomputeTracker:
 
     def can_exceed_cache(self, now: float) -> bool:
         """Return whether the open requests can fill the cache, if they share no context."""
-        requests = self._requests
-        if not self._can_recompute or len(requests.by_attempt) < 2:
-            return False
-        return requests.bound_context_tokens(now) >= FULL_CACHE_SHARE * requests.cache_tokens
+        return self._bound_excess_tokens(now) >= 0
 
     def needs_counter(self, request: OpenRequest, now: float) -> bool:
         """Return whether a load report would lower the charge of `request`, which is complete."""
         if self._load is None or self._load.preemption_count is None:
             return False
         overflow_count = self._requests.overflows.count_since(request.first_overflow)
-        return bool(request.attempt.preemption_count or overflow_count) or self._can_be_full(now)
+        if request.attempt.preemption_count or overflow_count:
+            return True
+        return not self._has_reported_room(now) and self._bound_excess_tokens(now, request) >= 0
 
     def record_load(self, load: ServerLoad | None, polled_at: float) -> None:
         if load is None or polled_at < self._polled_at:
@@ -65,9 +68,9 @@ class RecomputeTracker:
     def record_end(self, ended: OpenRequest, now: float) -> None:
         """Call this before `ended` is settled."""
         requests, overflows = self._requests, self._requests.overflows
-        if self._can_be_full(now):
-            full_tokens = FULL_CACHE_SHARE * requests.cache_tokens
-            overflows.add_overflow(requests.bound_context_tokens(now) - full_tokens)
+        has_room = self._has_reported_room(now)
+        if not has_room and (excess_tokens := self._bound_excess_tokens(now, ended)) >= 0:
+            overflows.add_overflow(excess_tokens)
         ended.attempt.record_prompt_usage(requests.model)
         requests.apply_prompt_count(ended)
         ended.attempt.unchecked_preemption_count = overflows.count_uncleared(ended.first_overflow)
@@ -77,8 +80,30 @@ class RecomputeTracker:
         if has_counter and is_complete and self._polled_at >= ended.received_at:
             ended.attempt.unchecked_preemption_count = 0
 
-    def _can_be_full(self, now: float) -> bool:
-        return not self._has_reported_room(now) and self.can_exceed_cache(now)
+    def _bound_excess_tokens(self, now: float, ended: OpenRequest | None = None) -> float:
+        """Return how far the open requests, which include `ended`, can exceed a full cache."""
+        requests = self._requests
+        if not self._can_recompute or len(requests.by_attempt) < 2:
+            return -math.inf
+        token_count = requests.bound_context_tokens(now)
+        if ended is not None and ended.is_opaque:
+            token_count += self._bound_unpredicted_tokens(ended, now)
+        return token_count - FULL_CACHE_SHARE * requests.cache_tokens
+
+    def _bound_unpredicted_tokens(self, ended: OpenRequest, now: float) -> int:
+        """Return what the opaque outputs can add if `ended` was far faster than predicted."""
+        requests, output_tokens = self._requests, ended.attempt.output.completion.token_count
+        predicted_tokens = 0 if ended.first_step is None else requests.get_progress(ended)[0]
+        min_tokens = OUTPUT_RATE_MARGIN * predicted_tokens + MIN_UNPREDICTED_TOKENS
+        if output_tokens < min_tokens or now <= ended.sent_at:
+            return 0
+        max_rate, token_count = OUTPUT_RATE_MARGIN * output_tokens / (now - ended.sent_at), 0
+        for request in requests.by_attempt.values():
+            if request.is_opaque:
+                max_tokens = int(max_rate * (now - request.sent_at))
+                max_tokens = min(max_tokens, request.attempt.count_max_output_tokens())
+                token_count += max(0, max_tokens - request.max_output_tokens)
+        return token_count
 
     def _has_reported_room(self, now: float) -> bool:
         """A request that waits can be a preempted one, for which the cache has no room."""
