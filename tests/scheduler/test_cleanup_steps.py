@@ -109,3 +109,32 @@ def test_requests_that_wait_for_one_read_are_served_in_steps_and_in_order(harnes
         if batch is ready.batch:
             harness.shard.complete_batch(harness.database.commit([batch])[0].reads, harness.now)
     assert max(map(len, counts)) == STEP_SIZE and list(chain(*counts)) == list(request_ids)
+
+
+def test_requests_for_one_program_delay_no_other_read(harness, monkeypatch):
+    monkeypatch.setattr(loader, "MAX_REQUESTS_PER_EVENT", STEP_SIZE)
+    for request_id in range(-20, 0):
+        tenant = "other" if request_id == -1 else "poller"
+        request = calls.GetProgram(request_id, 0, tenant, "unknown")
+        harness.shard.handle_request(GATEWAY_PEER, request, harness.now)
+    for _ in range(2):  # The first commit reads, and the second releases the replies.
+        batch = harness.take_batch()
+        harness.shard.complete_batch(harness.database.commit([batch])[0].reads, harness.now)
+    messages = harness.shard.take_ready(harness.now).messages
+    assert -1 in [reply.request_id for peer, reply in messages if peer == GATEWAY_PEER]
+
+
+@pytest.mark.parametrize("idle_timeout_s", [1000, 2])
+def test_cancelled_expiries_delete_no_further_program(build_harness, idle_timeout_s):
+    harness = build_harness(idle_timeout_s=idle_timeout_s)
+    program_ids = run_programs(harness, 20 * STEP_SIZE)
+    for _ in range(RETENTION_S):
+        harness.advance(1, harness.host)
+    harness.shard.expire_programs(1)
+    batch = harness.take_batch()
+    harness.shard.cancel_expiries()
+    harness.shard.complete_batch(harness.database.commit([batch])[0].reads, harness.now)
+    harness.commit()
+    assert sum(is_deleted(harness, program_id) for program_id in program_ids) <= STEP_SIZE
+    advance_with_retention(harness, RETENTION_S)
+    assert all(is_deleted(harness, program_id) for program_id in program_ids)

@@ -7,6 +7,7 @@ from contextlib import closing
 from itertools import count
 
 import pytest
+from msgspec.structs import replace
 
 from plas.protocol import calls
 from plas.protocol.frames import ReportFrame
@@ -200,3 +201,16 @@ def test_poll_does_not_wait_for_a_long_scan(run_with_server, monkeypatch, clock)
     )
     run_with_server(send_poll)
     assert [(type(reply), reply.programs) for reply in replies] == [(ShardStats, None)]
+
+
+@pytest.mark.parametrize(("retention_s", "expected_count"), [(5.0, 0), (86400.0, 1), (None, 1)])
+def test_changed_retention_cancels_the_expiries(
+    run_with_server, monkeypatch, retention_s, expected_count
+):
+    def reload_config(server, _connection):
+        server.config = replace(server.config, retention_s=5.0)
+        server.apply_config(replace(server.config, retention_s=retention_s))
+
+    cancellations = record_calls(monkeypatch, "cancel_expiries")
+    run_with_server(reload_config)
+    assert len(cancellations) == expected_count

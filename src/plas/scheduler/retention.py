@@ -50,8 +50,8 @@ class Retention:
         self._undo_move = undo_move
         self._idle_candidates: deque[Program] = deque()
         self._idle_cutoff_s = 0.0
-        self._reading_statuses: set[ProgramStatus] = set()
-        """Each has one chain of reads, so an outage of the store accumulates none."""
+        self._current_reads: dict[ProgramStatus, ReadExpired] = {}
+        """Each status has one chain of reads, so an outage of the store accumulates none."""
 
     def advance_clock(self, elapsed_wall_s: float, is_reachable: bool) -> None:
         """Omit the tick if one commit has been pending throughout it."""
@@ -70,6 +70,10 @@ class Retention:
         # A backup needs a tombstone for as long as the log has its program's text.
         if (purged_uptime_s := self._log_purge.update_purged_uptime_s(uptime_s)) is not None:
             self._start_reads(min(uptime_s - retention_s, purged_uptime_s), ProgramStatus.EXPIRING)
+
+    def cancel_expiries(self) -> None:
+        self._idle_candidates.clear()
+        self._current_reads.clear()
 
     def expire_idle_programs(self, now: float) -> None:
         """Take one step through the programs in memory, which are roughly ordered by age."""
@@ -100,17 +104,23 @@ class Retention:
         return guard is None or guard.has_only_copy(key)
 
     def _start_reads(self, cutoff_s: float, status: ProgramStatus) -> None:
-        if status not in self._reading_statuses:
+        if status not in self._current_reads:
             self._add_read(ReadExpired(cutoff_s, EXPIRY_BATCH_SIZE, status))
 
     def _add_read(self, read: ReadExpired) -> None:
-        self._reading_statuses.add(read.status)
+        self._current_reads[read.status] = read
         pending = PendingRead("", "", read, partial(self._expire_rows, read))
-        pending.on_loss = lambda _now: self._reading_statuses.discard(read.status)
+        pending.on_loss = lambda _now: self._end_read(read)
         self._commits.reads.add(pending)
 
+    def _end_read(self, read: ReadExpired) -> None:
+        if self._current_reads.get(read.status) is read:
+            del self._current_reads[read.status]
+
     def _expire_rows(self, read: ReadExpired, result: ReadResult, now: float) -> None:
-        self._reading_statuses.discard(read.status)
+        if self._current_reads.get(read.status) is not read:  # It has been cancelled.
+            return
+        self._end_read(read)
         row_count = size_bytes = 0
         for row in result.programs:
             if size_bytes < EXPIRY_BATCH_BYTES and not self._is_in_use(row.key):

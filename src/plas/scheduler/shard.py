@@ -459,6 +459,10 @@ class Shard:
         """Start to delete the programs that have been inactive for `retention_s` of uptime."""
         self._retention.expire_programs(retention_s)
 
+    def cancel_expiries(self) -> None:
+        """Stop what `expire_programs` has started, because `retention_s` has changed."""
+        self._retention.cancel_expiries()
+
     def look_up_successor(self, request: Submit) -> None:
         """The driver can call this for a request that has got a session's hint."""
         self._loader.look_up_successor(request)

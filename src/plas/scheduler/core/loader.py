@@ -46,7 +46,8 @@ from plas.store.interface import (
 
 MAX_LOOKUPS_PER_READ = 256
 MAX_REQUESTS_PER_EVENT = 256
-"""The reads of one commit serve this many requests. The others read their programs again."""
+"""The reads of one commit serve this many requests, and the others read their programs again. Each
+read serves at least one, or a program with many requests would starve the reads behind its own."""
 
 _LOADABLE_STATUSES = (ProgramStatus.DORMANT, *TOMBSTONE_STATUSES)
 _DELETION_TYPES = (DeleteProgram, DeleteCall)
@@ -205,7 +206,7 @@ class ProgramLoader:
             return
         if self._event != (event := (self._commits.completed_number, now)):
             self._event, self._served_count = event, 0
-        max_count = MAX_REQUESTS_PER_EVENT - self._served_count
+        max_count = max(MAX_REQUESTS_PER_EVENT - self._served_count, 1)
         self._served_count += min(len(requests), max_count)
         self._serve_requests(key, requests, read_keys, result, now, max_count)
 

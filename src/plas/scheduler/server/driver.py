@@ -197,6 +197,8 @@ class SchedulerServer:
 
     def apply_config(self, config: ClusterConfig, is_requested: bool = True) -> None:
         """Use the models, limits, tenants' settings and retention of a reloaded `config`."""
+        if config.retention_s != self.config.retention_s:
+            self.update_shards(Shard.cancel_expiries)
         self.config = config
         self._model_publisher.replace_config(config, is_requested)
         self.monitor.hosts.expire_hosts(self.wall_clock.get_time(), requires_replacement=False)
