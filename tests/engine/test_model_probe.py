@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+from itertools import count
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -93,8 +94,39 @@ def test_result_uses_an_early_probe_that_follows_its_first_output(
         return await breaker.find_wrong_model(Completion(), answered_at=answered_at)
 
     assert (asyncio.run(check_completion()) is None) == (models is MODELS)
-    is_usable = answered_at < 0 and (models is MODELS or not is_answered)
-    assert probe.call_count == (1 if is_usable else 2)
+    assert probe.call_count == (1 if answered_at < 0 else 2)
+
+
+@pytest.mark.parametrize("is_unloaded", [False, True])
+def test_result_applies_the_variants_of_an_early_probe_unless_they_are_outdated(
+    monkeypatch, is_unloaded
+):
+    model_lists = [[*MODELS, Model("adapter")], MODELS]
+    monkeypatch.setattr(health, "fetch_models", AsyncMock(side_effect=model_lists))
+
+    async def list_variants():
+        breaker = create_breaker()
+        breaker._host.clock.get_time = count().__next__
+        breaker.start_model_probe()
+        await breaker._early_probe[1]
+        if is_unloaded:
+            await breaker.refresh_model_list()
+        await breaker.find_wrong_model(Completion(), answered_at=-1.0)
+        return list(breaker._info.variants)
+
+    assert asyncio.run(list_variants()) == ([] if is_unloaded else ["adapter"])
+
+
+def test_failed_early_probe_does_not_vouch_for_a_result(monkeypatch):
+    results = [ServerError("reset"), [Model("other")]]
+    monkeypatch.setattr(health, "fetch_models", AsyncMock(side_effect=results))
+
+    async def check_completion():
+        (breaker := create_breaker()).start_model_probe()
+        await breaker._early_probe[1]
+        return await breaker.find_wrong_model(Completion(), answered_at=-1.0)
+
+    assert asyncio.run(check_completion()) is not None
 
 
 def test_result_after_a_hung_probe_gets_its_own(monkeypatch):

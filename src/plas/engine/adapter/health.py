@@ -12,6 +12,7 @@ import contextlib
 import logging
 import math
 from functools import partial
+from typing import NamedTuple
 
 from plas.engine.adapter.canary import (
     CANARY_CONTEXT_TOKENS,
@@ -68,6 +69,14 @@ class StallError(ServerError):
     """Neither the canary nor any other request got a token."""
 
 
+class ModelListing(NamedTuple):
+    started_at: float
+    result: list[Model] | ServerError
+
+    def is_conclusive(self) -> bool:
+        return isinstance(self.result, list | ModelMismatchError)
+
+
 class CircuitBreaker:
     def __init__(
         self,
@@ -92,13 +101,13 @@ class CircuitBreaker:
         self._back_off_error: ServerError | None = None
         self._has_answered = False
         self._listed_at = -math.inf
-        """The start of the latest probe that has found the model."""
+        """The start of the latest probe that has found the model, and whose list is applied."""
         self._has_failure = asyncio.Event()
         self._idle_timeout: asyncio.Timeout | None = None
         """Set during an `IDLE_PROBE_INTERVAL_S`."""
         self._check_result: asyncio.Future[bool] = asyncio.Future()
         self._model_probe = SharedProbe(self._fetch_model_list)
-        self._early_probe: tuple[float, asyncio.Task[list[Model] | ServerError]] | None = None
+        self._early_probe: tuple[float, asyncio.Task[ModelListing]] | None = None
         """The time and the task of the latest `start_model_probe`."""
 
     async def check_health(self) -> bool:
@@ -125,7 +134,11 @@ class CircuitBreaker:
         if self._listed_at > answered_at and self._disqualification is None:
             return None
         requested_at, probe = self._early_probe or (-math.inf, None)
-        if probe is None or probe.done() or requested_at <= answered_at:
+        if (
+            probe is None
+            or requested_at <= answered_at
+            or (probe.done() and not probe.result().is_conclusive())
+        ):
             probe = self._model_probe.start_probe()
         error = self._apply_model_list(await asyncio.shield(probe))
         return error if isinstance(error, ModelMismatchError) else None
@@ -336,19 +349,22 @@ class CircuitBreaker:
     async def _probe_model_list(self) -> ServerError | None:
         return self._apply_model_list(await self._fetch_model_list())
 
-    async def _fetch_model_list(self) -> list[Model] | ServerError:
+    async def _fetch_model_list(self) -> ModelListing:
         started_at = self._host.clock.get_time()
         try:
             self._model.check_name(self._info.model)
             select_model(models := await fetch_models(self._client), self._info.model)
         except ServerError as error:
-            return error
-        self._listed_at = max(self._listed_at, started_at)
-        return models
+            return ModelListing(started_at, error)
+        return ModelListing(started_at, models)
 
-    def _apply_model_list(self, result: list[Model] | ServerError) -> ServerError | None:
+    def _apply_model_list(self, listing: ModelListing) -> ServerError | None:
+        started_at, result = listing
         if isinstance(result, ServerError):
             return self._disqualify(result) if isinstance(result, ModelMismatchError) else result
+        if started_at < self._listed_at:
+            return None
+        self._listed_at = started_at
         if (variants := list_variants(result, self._info)) != self._info.variants:
             self._info.variants = variants
             self._model.record_variants(self._info)
