@@ -17,7 +17,7 @@ which doubled every path, so the gains are upper bounds. CPU times are of the wh
 
 | Change | Gain, ms | CPU per call | Why it is safe |
 |---|---|---|---|
-| A possible resend gets the session's hint too | First call 43 | 0.5 ms less | A successor has the same keys in the call index as the first program |
+| A possible resend gets the session's hint too | First call 43 | 0.5 ms less | A successor has the same keys in the call index as the first program. A request with a parent is [excepted](bugs/resend-misses-successor.md) |
 | A follow-up to an *exclusive* successor needs no read | Follow-up 14 | 0.8 ms less | See below |
 | A request for a program that is not in memory is handled on arrival, and starts its lookup | First call 17, with the next row | Noise | A lookup names the acquisition, which a deposed primary with other commits lacks |
 | That lookup starts at the hint, and a shard keeps its answer | First call 4; 1 on a quiet machine | Noise | A transaction that writes one of the keys discards the answer |

@@ -6,6 +6,7 @@ import random
 
 import pytest
 
+from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.test_resize_continuity import interrupt_resize_at_its_sweep
 from tests.fault_simulation.test_resize_sessions import TOOL_CALL, Session, check_single_runs
 from tests.fault_simulation.test_stale_stores import start_fleet
@@ -67,3 +68,13 @@ def test_resend_joins_the_call_of_any_turn(start_fleet, monkeypatch, event):
             session.send_call(calls_tool)
             session.check_resends()
     check_single_runs(fleet)
+
+
+def test_resend_of_a_follow_up_needs_no_deleted_parent(start_fleet):
+    session = Session(start_fleet(), "session", has_call_ids=False)
+    parent_id = session.send(session.build_request("/v1/responses")).body["id"]
+    request = session.build_request("/v1/responses", previous_response_id=parent_id)
+    request.headers["x-plas-request-id"] = "follow-up"
+    first = session.send(request)
+    session.send(Request("DELETE", f"/v1/responses/{parent_id}"))
+    assert session.send(request).body == first.body

@@ -11,6 +11,7 @@ from plas.protocol.call_keys import build_successor_id, compute_call_digest
 from plas.protocol.engines import Dispatch
 from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
+from plas.scheduler.core import submission
 from plas.scheduler.validation import validate_state
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 from tests.scheduler.test_inferred_programs import REPLY_ALIAS, STOCK_FIELDS, submit
@@ -136,18 +137,26 @@ def test_proxied_follow_ups_to_a_new_successor_cost_no_read(harness, fields):
     assert harness.shard.counters.calls_admitted == 2
 
 
+@pytest.mark.parametrize("fields", [{}, {"alias": b"root", "is_session_alias": True}])
+@pytest.mark.parametrize("limit", ["calls", "bytes"])
 @pytest.mark.parametrize("event", [None, "takeover", "eviction"])
-def test_resend_finds_the_successor_of_a_program_that_was_full(harness, event):
-    harness.shard.set_limits(replace(harness.shard.limits, pending_calls_per_program=1))
-    submit(harness, program_id := name_successor("c0"), "c0")
-    assert submit(harness, program_id, "c1").code == "too_many_pending_calls"
-    harness.host.complete_next()
-    submit(harness, name_successor("c1"), "c1", ends_program=True)
-    harness.host.complete_next()
+def test_resend_finds_the_successor_of_a_program_that_was_full(
+    harness, monkeypatch, event, limit, fields
+):
+    if limit == "calls":
+        harness.shard.set_limits(replace(harness.shard.limits, pending_calls_per_program=1))
+    else:
+        monkeypatch.setattr(submission, "MAX_PENDING_BYTES", 1)
+    submit(harness, program_id := name_successor("c0"), "c0", **fields)
+    assert submit(harness, program_id, "c1", **fields).code == "too_many_pending_calls"
+    successor_id = name_successor("c1")
+    reply = submit(harness, successor_id, "c1", ends_program=True, **fields)
+    assert reply.program_id == successor_id
+    harness.host.report(*map(build_finished, harness.host.take_commands(Dispatch)))
     if event:
         EVENTS[event](harness)
-        submit(harness, program_id, "c2")
-    assert submit(harness, program_id, "c1").program_id == name_successor("c1")
+        submit(harness, program_id, "c2", **fields)
+    assert submit(harness, program_id, "c1", **fields).program_id == successor_id
 
 
 def test_resend_finds_a_call_from_before_the_program_that_it_names(harness):

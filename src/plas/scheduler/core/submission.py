@@ -17,7 +17,13 @@ from plas.scheduler.state.history import (
     get_text_bytes,
     iterate_newest_first,
 )
-from plas.scheduler.state.records import DUPLICATE_SEPARATOR, CallRecord, CallSummary, get_client_id
+from plas.scheduler.state.records import (
+    DUPLICATE_SEPARATOR,
+    CallRecord,
+    CallSummary,
+    get_client_id,
+    measure_parameters,
+)
 
 # How many recent calls a full prompt can extend. A miss costs only a resend of the whole prompt.
 BASE_SEARCH_DEPTH = 64
@@ -186,16 +192,27 @@ def find_program_error(program: Program, request: Submit, limits: Limits) -> Req
             f"program {program.program_id!r} has {len(program.open_calls)} unfinished calls, "
             f"and the limit is {limits.pending_calls_per_program}",
         )
+    if program.open_calls:
+        call_bytes = measure_parameters(request, _list_dependencies(request))
+        if (pending_bytes := program.pending_bytes + call_bytes) > MAX_PENDING_BYTES:
+            return RequestError(
+                "too_many_pending_calls",
+                f"the parameters of the unfinished calls of program {program.program_id!r} would "
+                f"take {pending_bytes} bytes, and the limit is {MAX_PENDING_BYTES}",
+            )
     return None
+
+
+def _list_dependencies(request: Submit) -> tuple[str, ...]:
+    parent, depends_on = request.parent, request.depends_on
+    return depends_on if parent is None or parent in depends_on else (*depends_on, parent)
 
 
 def build_call_record(
     program: Program, request: Submit, model: str, limits: Limits, now: float
 ) -> CallRecord:
     """Validate a new call against its program. The program is not changed."""
-    parent, depends_on = request.parent, request.depends_on
-    if parent is not None and parent not in depends_on:
-        depends_on = (*depends_on, parent)
+    parent, depends_on = request.parent, _list_dependencies(request)
     for dependency_id in depends_on:
         if dependency_id not in program.history and dependency_id not in program.open_calls:
             raise RequestError(
@@ -209,7 +226,7 @@ def build_call_record(
         _require_parent_text(program, parent)
     # During a reload, the gateway can have a higher limit.
     request.sampling.context_tokens = min(request.sampling.context_tokens, limits.context_tokens)
-    record = CallRecord(
+    return CallRecord(
         request.call_id,
         program.record.call_count + 1,
         request.body_hash,
@@ -233,15 +250,6 @@ def build_call_record(
         response_id=request.response_id,
         retains_prompt=request.retains_prompt,
     )
-    if program.open_calls:
-        pending_bytes = program.pending_bytes + record.measure_parameters()
-        if pending_bytes > MAX_PENDING_BYTES:
-            raise RequestError(
-                "too_many_pending_calls",
-                f"the parameters of the unfinished calls of program {program.program_id!r} would "
-                f"take {pending_bytes} bytes, and the limit is {MAX_PENDING_BYTES}",
-            )
-    return record
 
 
 def require_prompt_text(program: Program, summary: CallSummary) -> None:

@@ -9,7 +9,7 @@ from typing import Generic, TypeVar
 
 import msgspec
 
-from plas.protocol.calls import CallStatus, PromptKey
+from plas.protocol.calls import CallStatus, PromptKey, Submit
 from plas.protocol.sampling import Sampling
 from plas.protocol.usage import UsageRecord
 
@@ -96,11 +96,13 @@ class CallRecord(Record):
     """That of `Submit`. It is true in every record before store schema 16."""
 
     def measure_parameters(self) -> int:
-        """Return the size in bytes of the fields whose size the client chooses."""
-        sampling = self.sampling
-        sampling_bytes = len(sampling.options) + len(sampling.simulated_tool_calls)
-        sampling_bytes += len(self.response_id)
-        return sampling_bytes + len(self.segments) + sum(map(len, self.depends_on))
+        return measure_parameters(self, self.depends_on)
+
+
+def measure_parameters(call: CallRecord | Submit, depends_on: tuple[str, ...]) -> int:
+    """Return the size in bytes of the fields whose size the client chooses."""
+    sampling_bytes = len(call.sampling.options) + len(call.sampling.simulated_tool_calls)
+    return sampling_bytes + len(call.response_id) + len(call.segments) + sum(map(len, depends_on))
 
 
 class CallUpdate(Record):
