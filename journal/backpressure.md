@@ -15,7 +15,7 @@ No node stops reading a connection because its own output is behind, so no two n
 | Server to host | 6 responses above 256 KiB at once, decoded in slices of 5 ms. None for a shard that is behind while 128 MiB of results wait | The rest of the body, in the server |
 | Scheduler to gateway | Reads of 64 KiB or more start while the connection has under 4 MiB of backlog, 8 MiB at a time | The request. Tenants, then programs, take turns |
 | The same, new results | Behind 64 MiB, the gateway is told to fetch the result from the store. Behind 64 MiB of other output, previews are omitted | The result, in the store |
-| Gateway to client | A result of 256 KiB or more is rendered while half of `gateway.unsent_bytes` is free | 128 MiB of compressed results. Others are dropped, and fetched again in turn |
+| Gateway to client | A result of 256 KiB or more is rendered while half of `gateway.unsent_bytes` is free, or once its tenant's previous one is read | 128 MiB of compressed results, half for one tenant. Others are dropped, and fetched again in turn |
 
 Two kinds of message change their order. Pings and announcements pass a backlog. A large final reply is passed by later messages, never
 the reverse, so it still follows its request's previews. Requests keep their order, on which dependencies, `Unsubscribe` and probes rely.
@@ -28,7 +28,8 @@ No format changed.
 - **Credits from the gateway** would avoid the second transfer of a dropped result. They need a new message, and the scheduler cannot
   know which client is slow. Not built. With 1,000 repeats the scheduler uses half of the gateway's CPU time, so the gateway stays the limit.
 - **Closing the longest-blocked client** at `unsent_bytes` was the only rule before. It also closed clients that were reading. It remains
-  as the last resort, since one result is rendered every 2 s whatever the clients do.
+  as the last resort.
+- **One result every 2 s** above half of `unsent_bytes`, whatever the clients did, [failed twice](bugs/slow-clients-throttle-large-results.md).
 - **Fragments of one large message** would let small ones pass within it, but need a new frame format. At full size, transits took 1.5 to 2
   times those of a plain relay, far less than the commits. Not built.
 - **A fixed number of open responses per host** lets one stalled server block all others, so a response that is silent for 0.25 s gives up

@@ -21,6 +21,7 @@ TEXT = "x" * (12 << 20)
 @pytest.fixture
 def scripted(start_scripted, monkeypatch):
     monkeypatch.setattr(large_results, "MAX_BLOCKED_S", 1000.0)
+    monkeypatch.setattr(large_results, "MAX_FULL_S", 1000.0)
     monkeypatch.setattr(connection, "CONGESTED_TIMEOUT_S", 1000)
     return start_scripted(gateway=GatewaySettings(unsent_bytes=len(TEXT) + 4096))
 
@@ -70,6 +71,25 @@ def test_result_beyond_the_budget_is_fetched_again_by_its_id(scripted, monkeypat
     owner.send_call(resend, text=TEXT)
     assert read_content(request) == TEXT
     assert scripted.gateway.owners.large_results._held_bytes == 0
+
+
+def test_slow_clients_of_a_tenant_do_not_delay_the_results_of_another(scripted, monkeypatch):
+    monkeypatch.setattr(large_results, "MAX_HELD_BYTES", 2 * len(TEXT))
+    started_calls, text = start_calls(scripted, 4), "y" * large_results.MIN_RENDERED_BYTES
+    for _ in range(3):
+        request = scripted.send("POST", PATH, BODY, {"X-Tenant-Id": "other"})
+        scripted.owner.send_call(scripted.owner.receive(calls.Submit), text=text)
+        assert read_content(request) == text
+    assert read_content(started_calls[0][0]) == TEXT
+
+
+def test_waiting_result_does_not_close_a_client_that_is_still_reading(scripted, monkeypatch):
+    monkeypatch.setattr(large_results, "MAX_BLOCKED_S", 0.0)
+    started_calls, text = start_calls(scripted, 2), "y" * large_results.MIN_RENDERED_BYTES
+    request = scripted.send("POST", PATH, BODY, {"X-Tenant-Id": "other"})
+    scripted.owner.send_call(scripted.owner.receive(calls.Submit), text=text)
+    assert read_content(request) == text
+    assert all(read_content(request) == TEXT for request, _ in started_calls)
 
 
 def test_repeat_does_not_time_out_while_its_shard_sends_large_results(start_scripted):

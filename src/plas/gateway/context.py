@@ -47,7 +47,7 @@ class Gateway:
         self.server = HttpServer(self._handle_request, HttpLimits(), self._reject_request)
         self._completion_queue = RequestQueue(self.server, self.router.dispatch)
         self.owners.translate_prompt = self._completion_queue.translate_prompt
-        self.owners.large_results.can_send = self.server.has_output_capacity
+        self.owners.large_results.compute_unsent_share = self.server.compute_unsent_share
         self.server.can_be_repeat = _names_call
         self.tls_context: ssl.SSLContext | None = None
         self.monitors: list[Callable[[], Coroutine[Any, Any, None]]] = []

@@ -5,17 +5,20 @@ results that exceed its budget instead, and fetches them again. See journal/back
 """
 
 import asyncio
+import math
 import time
+from collections import OrderedDict
 from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
 import zstandard
 
+from plas.gateway.http.server import CONGESTED_SHARE
 from plas.gateway.pending import Operation
 from plas.protocol.calls import Call, CallState, Results
 from plas.protocol.fair_queue import FairQueue
-from plas.protocol.message_sizes import measure_output, measure_result
+from plas.protocol.message_sizes import measure_output
 from plas.runtime.supervision import start_background_task
 
 MIN_RENDERED_BYTES = 256 << 10
@@ -26,58 +29,86 @@ SLICE_S = 0.005
 PAUSE_RATIO = 0.25
 """Other requests, which take several iterations of the event loop, get this share of the time."""
 POLL_INTERVAL_S = 0.01
-MAX_BLOCKED_S = 2.0
-"""Despite slow clients, one result is rendered per this interval."""
+MAX_BLOCKED_S, MAX_FULL_S = 2.0, 60.0
+MAX_SLOW_SHARE = 0.75
+"""Above `CONGESTED_SHARE` of `gateway.unsent_bytes`, a result waits until its tenant's previous one
+is read, but at most `MAX_BLOCKED_S`. Beyond this share it waits up to `MAX_FULL_S`, because the
+limit would close clients that are reading."""
 
 ResultReply = CallState | Results
 
 
+class _Backlog:
+    """The large results of one tenant. Both queues can have entries that were discarded."""
+
+    def __init__(self) -> None:
+        self.held: FairQueue[_Entry] = FairQueue()
+        self.dropped: FairQueue[_Entry] = FairQueue()
+        self.held_bytes = 0
+        self.rendered_at = -math.inf
+        self.is_client_behind: Callable[[], bool] = bool
+        """Returns whether the connection of the last rendered result has unread output."""
+
+
 class _Entry(msgspec.Struct, eq=False):
     operation: Operation
-    reply: ResultReply | None
+    backlog: _Backlog
     size_bytes: int
-    is_counted: bool
+    reply: ResultReply | None = None
+    is_counted: bool = False
     """Whether `size_bytes` counts as held. Without a `reply`, that is being fetched again."""
+
+    def get_program_id(self) -> str:
+        return getattr(self.operation.request, "program_id", "")
 
 
 def _measure_token_data(call: Call) -> int:
     return zstandard.frame_content_size(call.token_data) if call.token_data else 0
 
 
+def _measure_response(reply: ResultReply) -> int:
+    token_bytes = _measure_token_data(reply.call) if isinstance(reply, CallState) else 0
+    return measure_output(reply) + token_bytes
+
+
 def is_large_result(reply: ResultReply) -> bool:
-    if isinstance(reply, CallState):
-        return measure_result(reply.call) + _measure_token_data(reply.call) >= MIN_RENDERED_BYTES
-    return measure_output(reply) >= MIN_RENDERED_BYTES
+    return _measure_response(reply) >= MIN_RENDERED_BYTES
 
 
 class LargeResults:
+    """Tenants take turns. One whose clients are slow does not delay the others."""
+
     def __init__(
         self,
         deliver_reply: Callable[[Operation, ResultReply], None],
         fetch_again: Callable[[Operation], None],
     ) -> None:
-        self.can_send: Callable[[], bool] = lambda: True
-        """Returns whether the clients have read enough of their earlier responses."""
+        self.compute_unsent_share: Callable[[int], float] = lambda _size_bytes: 0.0
+        """Returns the share of `gateway.unsent_bytes` that is used after such a response."""
         self.entries: dict[Operation, _Entry] = {}
         self._deliver_reply = deliver_reply
         self._fetch_again = fetch_again
-        self._held: FairQueue[_Entry] = FairQueue()
-        self._dropped: FairQueue[_Entry] = FairQueue()
-        """Both can have entries that are no longer in `entries`."""
+        self._backlogs: OrderedDict[str, _Backlog] = OrderedDict()
+        """By tenant, in the order of their turns."""
         self._held_bytes = 0
+        self._rendered_at = -math.inf
         self._task: asyncio.Task[None] | None = None
 
     def add_reply(self, operation: Operation, reply: ResultReply) -> bool:
         """Return false if `reply` is dropped, so that `fetch_again` will follow."""
-        size_bytes, previous = measure_output(reply), self.entries.get(operation)
-        is_held = bool(previous and previous.is_counted) or self._has_capacity(size_bytes)
+        tenant, previous = getattr(operation.request, "tenant", ""), self.entries.get(operation)
+        backlog = self._backlogs.setdefault(tenant, _Backlog())
+        is_held = bool(previous and previous.is_counted) or (
+            not backlog.dropped and self._can_hold_result(backlog)
+        )
         self.discard_operation(operation)
-        entry = _Entry(operation, reply if is_held else None, size_bytes, is_held)
-        self.entries[operation] = entry
-        self._held_bytes += size_bytes * is_held
-        owner = (getattr(operation.request, name, "") for name in ("tenant", "program_id"))
-        (self._held if is_held else self._dropped).add_item(next(owner), next(owner), entry)
-        self._start_task()
+        entry = self.entries[operation] = _Entry(operation, backlog, measure_output(reply))
+        if is_held:
+            entry.reply = reply
+            self._count_entry(entry)
+        (backlog.held if is_held else backlog.dropped).add_item("", entry.get_program_id(), entry)
+        if self._task is None or self._task.done():
+            self._task = start_background_task(self._deliver_results)
         return is_held
 
     def is_waiting(self, operation: Operation) -> bool:
@@ -88,30 +119,29 @@ class LargeResults:
     def discard_operation(self, operation: Operation) -> None:
         if (entry := self.entries.pop(operation, None)) is not None:
             self._held_bytes -= entry.size_bytes * entry.is_counted
+            entry.backlog.held_bytes -= entry.size_bytes * entry.is_counted
             entry.reply = None
-            self._start_task()
 
-    def _has_capacity(self, size_bytes: int) -> bool:
-        is_first = not (self._dropped or self._held_bytes)
-        return is_first or (not self._dropped and self._held_bytes + size_bytes <= MAX_HELD_BYTES)
+    def _can_hold_result(self, backlog: _Backlog) -> bool:
+        """A tenant's own results count twice, so it leaves half of the budget to the others."""
+        return self._held_bytes + backlog.held_bytes < MAX_HELD_BYTES
 
-    def _start_task(self) -> None:
-        if (self._held or self._dropped) and (self._task is None or self._task.done()):
-            self._task = start_background_task(self._deliver_results)
+    def _count_entry(self, entry: _Entry) -> None:
+        entry.is_counted = True
+        self._held_bytes += entry.size_bytes
+        entry.backlog.held_bytes += entry.size_bytes
 
     async def _deliver_results(self) -> None:
-        self._fetch_dropped_results()
-        while self._held:
-            deadline = time.monotonic() + MAX_BLOCKED_S
-            while not self.can_send() and time.monotonic() < deadline and self._held_bytes:
-                await asyncio.sleep(POLL_INTERVAL_S)
-            await self._deliver_slice()
+        while self.entries:
+            busy_s = await self._deliver_slice()
             self._fetch_dropped_results()
+            await asyncio.sleep(PAUSE_RATIO * busy_s if busy_s else POLL_INTERVAL_S)
+        self._fetch_dropped_results()  # It frees the discarded entries.
 
-    async def _deliver_slice(self) -> None:
+    async def _deliver_slice(self) -> float:
+        """Return the time that the rendering has taken."""
         busy_s = 0.0
-        while self._held and busy_s < SLICE_S and (not busy_s or self.can_send()):
-            entry = self._held.take_item()
+        while busy_s < SLICE_S and (entry := self._take_next_entry()):
             if (
                 type(entry.reply) is CallState
                 and _measure_token_data(call := entry.reply.call) > MAX_INLINE_BYTES
@@ -120,14 +150,41 @@ class LargeResults:
                 with suppress(zstandard.ZstdError):
                     call.token_data = await asyncio.to_thread(zstandard.decompress, call.token_data)
             if entry.reply is not None:
+                exchange = entry.operation.get_exchange()
+                entry.backlog.is_client_behind = exchange.watch_output() if exchange else bool
                 started_at = time.perf_counter()
                 self._deliver_reply(entry.operation, entry.reply)
                 busy_s += time.perf_counter() - started_at
-        await asyncio.sleep(PAUSE_RATIO * busy_s)
+                self._rendered_at = entry.backlog.rendered_at = time.monotonic()
+        return busy_s
+
+    def _take_next_entry(self) -> _Entry | None:
+        for tenant, backlog in self._backlogs.items():
+            while backlog.held:
+                if (entry := backlog.held.take_item()).reply is None:
+                    continue
+                if self._can_render_reply(backlog, entry.reply):
+                    self._backlogs.move_to_end(tenant)
+                    return entry
+                backlog.held.add_first_item("", entry.get_program_id(), entry)
+                break
+        return None
+
+    def _can_render_reply(self, backlog: _Backlog, reply: ResultReply) -> bool:
+        if self.compute_unsent_share(0) <= CONGESTED_SHARE:
+            return True
+        share, now = self.compute_unsent_share(_measure_response(reply)), time.monotonic()
+        if backlog.is_client_behind():
+            timeout_s = MAX_BLOCKED_S if share <= MAX_SLOW_SHARE else MAX_FULL_S
+            return now - backlog.rendered_at >= timeout_s
+        return share <= 1.0 or now - self._rendered_at >= MAX_BLOCKED_S
 
     def _fetch_dropped_results(self) -> None:
-        while self._dropped and self._held_bytes < MAX_HELD_BYTES:
-            if self.entries.get((entry := self._dropped.take_item()).operation) is entry:
-                entry.is_counted = True
-                self._held_bytes += entry.size_bytes
-                self._fetch_again(entry.operation)
+        """Also forget the tenants that have neither a waiting nor an unread result."""
+        for tenant, backlog in list(self._backlogs.items()):
+            while backlog.dropped and self._can_hold_result(backlog):
+                if self.entries.get((entry := backlog.dropped.take_item()).operation) is entry:
+                    self._count_entry(entry)
+                    self._fetch_again(entry.operation)
+            if not (backlog.held_bytes or backlog.dropped or backlog.is_client_behind()):
+                del self._backlogs[tenant]

@@ -70,6 +70,9 @@ class MultiplexedExchange(Exchange):
         response = Response(self.message_id, error.status, body, error.retry_after_ms)
         self.channel.send_response(self, response)
 
+    def watch_output(self) -> Callable[[], bool]:
+        return self.channel.has_unread_output
+
     def _reject_stream(self, *_arguments: object, **_keywords: object) -> NoReturn:
         raise HttpError(400, "invalid_request", "a multiplexed request cannot stream or upgrade")
 
@@ -156,6 +159,9 @@ class Channel(asyncio.Protocol):
             self._next_upload_notice_at = math.inf
         if self._next_upload_notice_at == math.inf:
             self._next_upload_notice_at = now + UPLOAD_NOTICE_INTERVAL_S
+
+    def has_unread_output(self) -> bool:
+        return bool(self._responses) or self._server.is_blocked(self._connection)
 
     def send_response(self, exchange: MultiplexedExchange, response: Response) -> None:
         if exchange not in self._exchanges:

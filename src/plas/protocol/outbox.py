@@ -10,8 +10,6 @@ TARGET_FRAME_BYTES = 64 << 10
 MESSAGE_OVERHEAD_BYTES = 256
 MAX_JOINT_COUNT = 128
 """So many messages without a stated size usually fit one frame, so one call encodes them."""
-MAX_JOINTLY_ENCODED_COUNT = 16
-"""Most frames have a few small messages, which one call of the encoder serves faster."""
 
 _encode = msgspec.msgpack.Encoder().encode
 _ARRAY32 = b"\xdd"
@@ -48,20 +46,12 @@ class Outbox:
 
     def add_sized_message(self, message: Any, size_bytes: int, is_bulk: bool) -> None:
         size_bytes = max(size_bytes, 1)  # `_stated_bytes` shows that a sized message waits.
-        assert size_bytes > 0
         self._stated_bytes += size_bytes
         self.bulk_bytes += size_bytes * is_bulk
         self.messages.append(_SizedMessage(message, size_bytes, is_bulk))
 
     def take_frame(self) -> bytes:
         """Return the next frame with its length prefix. The outbox must not be empty."""
-        is_plain = not (self._stated_bytes or self._bulk_messages or self.urgent_messages)
-        if is_plain and len(self.messages) <= MAX_JOINTLY_ENCODED_COUNT:
-            payload = _encode([*self.messages])
-            if len(payload) <= TARGET_FRAME_BYTES or len(self.messages) == 1:
-                self.messages.clear()
-                self._bulk_lead_bytes -= len(payload)
-                return len(payload).to_bytes(4) + payload
         messages = self.messages
         if len(messages) <= MAX_JOINT_COUNT and not (self._stated_bytes or self.urgent_messages):
             payload = _encode(list(messages))

@@ -157,6 +157,10 @@ class Exchange(ABC):
         """Return whether optional output should be omitted, because the client is far behind."""
         return False
 
+    def watch_output(self) -> Callable[[], bool]:
+        """Return a check for unread output on its connection, which also works after its end."""
+        return bool
+
     def check_stream_support(self) -> None:  # noqa: B027
         """Raise `HttpError` if the client could take a broken stream for a complete one."""
 

@@ -20,6 +20,8 @@ from plas.runtime.config import ConfigError
 
 CLIENT_CLOSED_STATUS = 499
 """As in nginx, the logged status of a request whose client left before the response ended."""
+CONGESTED_SHARE = 0.5
+"""Above this share of `HttpLimits.unsent_bytes`, large responses wait for slow clients."""
 
 logger = logging.getLogger(__name__)
 
@@ -115,8 +117,13 @@ class HttpServer:
         return any(connection.has_unsent_output() for connection in self.connections)
 
     def has_output_capacity(self) -> bool:
-        """Return whether a large response can start. The other half of the limit is a reserve."""
-        return self.unsent_bytes <= self.limits.unsent_bytes // 2
+        return self.compute_unsent_share() <= CONGESTED_SHARE
+
+    def compute_unsent_share(self, added_bytes: int = 0) -> float:
+        return (self.unsent_bytes + added_bytes) / self.limits.unsent_bytes
+
+    def is_blocked(self, connection: HttpConnection) -> bool:
+        return connection in self._blocked_connections
 
     def record_unsent_bytes(self, connection: HttpConnection, unsent_bytes: int) -> None:
         """Above `limits.unsent_bytes`, close the connections that have been blocked longest."""

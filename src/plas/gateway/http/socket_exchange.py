@@ -4,7 +4,9 @@ import asyncio
 import math
 import socket
 import time
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from http import HTTPStatus
 from typing import TYPE_CHECKING
 
@@ -71,6 +73,10 @@ class SocketExchange(Exchange):
 
     def is_congested(self) -> bool:
         return self.connection is not None and self.connection.is_congested()
+
+    def watch_output(self) -> Callable[[], bool]:
+        connection = self.connection
+        return bool if connection is None else partial(connection.server.is_blocked, connection)
 
     def check_stream_support(self) -> None:
         """An HTTP/1.0 stream ends with its connection. Under TLS, nginx takes a reset for that."""
