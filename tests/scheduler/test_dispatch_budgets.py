@@ -5,9 +5,11 @@ import pytest
 from plas.policy import binding
 from plas.policy.heap import KeyedHeap
 from plas.protocol.engines import Dispatch
+from plas.protocol.settings import Limits
 from plas.scheduler.core import reports
 from plas.scheduler.pools import runnable_calls, sharing
 from plas.scheduler.state import hosts
+from tests.scheduler.shard_harness import build_finished
 
 CALL_COUNT = 20
 MAX_COUNT = 6
@@ -101,6 +103,49 @@ def test_held_calls_are_not_visited_again_in_each_round(harness, monkeypatch):
     for _ in calls:
         pool.runnable_calls.release_held_calls(0.0)
     assert (released_calls, visited_calls) == (calls[::-1], [])
+
+
+def start_held_fan_out(harness, monkeypatch):
+    """After a takeover, the held calls are a fan-out, and then the call of a longer program."""
+    harness.program_id = "long"
+    harness.submit("c0")
+    harness.host.complete_next(service_us=10**9)
+    harness.submit("c1")
+    harness.program_id = "fan-out"
+    for index in range(5 * CALL_COUNT):
+        harness.submit(f"c{index}")
+    monkeypatch.setattr(runnable_calls, "MAX_QUEUED_CALLS_PER_ROUND", MAX_COUNT)
+
+    def commit_once():
+        if (batch := harness.take_batch()) is not None:
+            [outcome] = harness.database.commit([batch])
+            harness.shard.complete_batch(outcome.reads, harness.now)
+
+    monkeypatch.setattr(harness, "commit", commit_once)
+    harness.restart()
+    return harness.shard.programs.live
+
+
+def test_deferred_calls_of_a_fan_out_do_not_keep_other_calls_held(build_harness, monkeypatch):
+    harness = build_harness(Limits(concurrent_calls_per_program=2))
+    programs = start_held_fan_out(harness, monkeypatch)
+    for _ in range(2 * CALL_COUNT):  # Calls of the fan-out end between the commits.
+        harness.host.report(*map(build_finished, harness.host.take_commands(Dispatch)))
+    long_program, fan_out = sorted(programs.values(), key=lambda x: -x.record.attained_service_us)
+    assert (len(long_program.open_calls), bool(fan_out.open_calls)) == (0, True)
+
+
+def test_held_call_that_is_suspended_leaves_its_slot_to_a_deferred_one(build_harness):
+    harness = build_harness(Limits(concurrent_calls_per_program=1))
+    for index in range(3):
+        harness.submit(f"c{index}")
+    [program] = harness.shard.programs.live.values()
+    harness.shard.pools.first.runnable_calls.held_calls = KeyedHeap()
+    [dispatch] = harness.host.take_commands(Dispatch)
+    harness.shard.handle_frame(harness.host.build_frame(build_finished(dispatch)), harness.now)
+    program.open_calls["c1"].retry_at = harness.now + 1
+    harness.commit()
+    assert [call.phase.name for call in program.open_calls.values()] == ["SUSPENDED", "BOUND"]
 
 
 def test_report_estimates_the_demand_of_a_backlog_from_a_sample(harness, monkeypatch):

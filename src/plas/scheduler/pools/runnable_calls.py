@@ -130,6 +130,10 @@ class RunnableCalls:
             # The wait clock starts now: a wait behind the program's own calls earns no promotion.
             call.wait_started_at = now
             self.enqueue_call(call, now)
+            if call.phase is CallPhase.HELD:
+                # It does not raise `scheduled_count` yet. If all deferred calls followed it at each
+                # end of a call, `held_calls` would never drain.
+                return
 
     def withdraw_call(self, call: OpenCall, now: float) -> None:
         """Remove the call from the queue or engine that its phase names."""
@@ -173,14 +177,19 @@ class RunnableCalls:
         held_calls, self.held_calls, self._queued_count = self.held_calls, None, 0
         if not held_calls:
             return
+        unscheduled_calls = []
         for _ in range(MAX_QUEUED_CALLS_PER_ROUND):
             if (call := held_calls.peek()) is None:
-                return
+                break
             held_calls.discard(call)
             self.enqueue_call(call, now)
+            if call.phase in (CallPhase.SUSPENDED, CallPhase.ISOLATED):
+                unscheduled_calls.append(call)
         if (call := held_calls.peek()) is not None:
             self.held_calls = held_calls
             self._commits.mark_changed(call.program)
+        for call in unscheduled_calls:
+            self.enqueue_deferred_calls(call.member, now)
 
     def tick(self, now: float) -> None:
         for program in list(self._deferral_ticks):
