@@ -89,6 +89,21 @@ def test_stalled_server_cannot_fill_the_host_with_partial_responses(monkeypatch)
     assert asyncio.run(asyncio.wait_for(count_started_responses(), TIMEOUT_S)) <= 18
 
 
+@pytest.mark.parametrize("other_fields", [{"server_index": 1}, {"tenant": "other"}])
+def test_response_of_another_server_or_tenant_passes_a_backlog(other_fields):
+    async def release_one_permit():
+        gate = ResponseGate()
+        permits = [Permit(gate) for _ in range(10 * MAX_OPEN_RESPONSE_COUNT)]
+        for permit in permits:
+            permit.limit_reading(Mock(), MIN_LARGE_BYTES)
+        Permit(gate, **other_fields).limit_reading(other_reader := Mock(), MIN_LARGE_BYTES)
+        assert not other_reader.resume_reading.called
+        permits[0].close()
+        assert other_reader.resume_reading.called
+
+    asyncio.run(release_one_permit())
+
+
 def test_large_response_waits_in_its_server_while_the_gate_is_blocked():
     async def request_while_blocked():
         is_blocked, chunks = Mock(return_value=True), []

@@ -419,7 +419,7 @@ class Enrolment:
         salt = self._get_tenant_salt(dispatch)
         headers = {"X-Request-Id": sampling.request_id, "traceparent": sampling.traceparent}
         body = encode_request_pieces(request, self._info, salt)
-        permit = Permit(self._host.response_gate, dispatch.engine, attempt_id)
+        permit = Permit(self._host.response_gate, dispatch.engine, attempt_id, dispatch.tenant)
         try:
             await self._client.stream_completion(
                 body,

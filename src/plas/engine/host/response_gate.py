@@ -7,7 +7,6 @@ import asyncio
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
-from itertools import islice
 from typing import Protocol
 
 MIN_LARGE_BYTES = 256 << 10
@@ -18,6 +17,9 @@ SLICE_S = 0.005
 CHECK_INTERVAL_S = 0.25
 MIN_BYTES_PER_CHECK = 128 << 10
 """A slower response queues again, so that a stalled server does not block the others."""
+
+_QueueKey = tuple[int, str]
+"""A server's index and a tenant."""
 
 
 class Reader(Protocol):
@@ -30,7 +32,8 @@ class ResponseGate:
     def __init__(self, is_blocked: Callable[[int], bool] = lambda _attempt_id: False) -> None:
         """A large response also waits while `is_blocked` returns true for its attempt's ID."""
         self._is_blocked = is_blocked
-        self._waiting: OrderedDict[Permit, Reader] = OrderedDict()
+        self._waiting: dict[_QueueKey, OrderedDict[Permit, Reader]] = {}
+        """In the order of their turns. No queue is empty."""
         self._open: dict[Permit, int] = {}
         """Each with its `received_bytes` at the last check."""
         self._started: set[Permit] = set()
@@ -41,34 +44,52 @@ class ResponseGate:
     def request_permit(self, permit: "Permit", reader: Reader) -> None:
         if permit not in self._open:
             reader.pause_reading()
-            self._waiting[permit] = reader
+            queue = self._waiting.setdefault(permit.queue_key, OrderedDict())
+            queue[permit] = reader
             if permit in self._started:
-                self._waiting.move_to_end(permit, last=False)
+                queue.move_to_end(permit, last=False)
             self._open_responses()
 
     def release_permit(self, permit: "Permit") -> None:
-        self._waiting.pop(permit, None)
+        if (queue := self._waiting.get(permit.queue_key)) is not None:
+            queue.pop(permit, None)
+            if not queue:
+                del self._waiting[permit.queue_key]
         self._open.pop(permit, None)
         if permit in self._started:
             self._started.remove(permit)
             self._open_responses()
 
     def _open_responses(self) -> None:
-        waiting = self._waiting
-        is_full = sum(permit.received_bytes for permit in self._started) > MAX_STARTED_BYTES
-        busy_servers = {permit.server_index for permit in self._started if is_full}
-        permits = (
-            permit
-            for permit in waiting
-            if (permit in self._started or permit.server_index not in busy_servers)
-            and not self._is_blocked(permit.attempt_id)
-        )
-        for permit in list(islice(permits, MAX_OPEN_RESPONSE_COUNT - len(self._open))):
+        while len(self._open) < MAX_OPEN_RESPONSE_COUNT and (permit := self._select_permit()):
             self._open[permit] = -MIN_BYTES_PER_CHECK  # It passes its first check.
             self._started.add(permit)
-            waiting.pop(permit).resume_reading()
-        if waiting and self._timer is None:
+            queue = self._waiting.pop(permit.queue_key)
+            queue.pop(permit).resume_reading()
+            if queue:
+                self._waiting[permit.queue_key] = queue
+        if self._waiting and self._timer is None:
             self._timer = asyncio.get_running_loop().call_later(CHECK_INTERVAL_S, self._check_rates)
+
+    def _select_permit(self) -> "Permit | None":
+        """Neither a server on a slow link nor a tenant's burst can take every turn."""
+        started = self._started
+        is_full = sum(permit.received_bytes for permit in started) > MAX_STARTED_BYTES
+        busy_servers = {permit.server_index for permit in started if is_full}
+        open_servers = {permit.server_index for permit in self._open}
+        open_tenants = {permit.tenant for permit in self._open}
+
+        def rank_queue(key: _QueueKey) -> tuple[bool, bool, bool]:
+            is_new = next(iter(self._waiting[key])) not in started
+            return key[1] in open_tenants, key[0] in open_servers, is_new
+
+        for key in sorted(self._waiting, key=rank_queue):
+            for permit in self._waiting[key]:
+                if key[0] in busy_servers and permit not in started:
+                    break
+                if not self._is_blocked(permit.attempt_id):
+                    return permit
+        return None
 
     def _check_rates(self) -> None:
         self._timer = None
@@ -83,9 +104,12 @@ class ResponseGate:
 class Permit:
     """One response's use of the gate. It must be closed."""
 
-    def __init__(self, gate: ResponseGate, server_index: int = 0, attempt_id: int = 0) -> None:
+    def __init__(
+        self, gate: ResponseGate, server_index: int = 0, attempt_id: int = 0, tenant: str = ""
+    ) -> None:
         self._gate = gate
-        self.server_index, self.attempt_id = server_index, attempt_id
+        self.server_index, self.attempt_id, self.tenant = server_index, attempt_id, tenant
+        self.queue_key = server_index, tenant
         self.received_bytes = 0
         self.is_complete = False
 
