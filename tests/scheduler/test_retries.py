@@ -162,3 +162,22 @@ def test_bodies_with_equal_hashes_are_told_apart_by_their_macs(harness, has_comp
     [error] = harness.submit("c0", body_mac=b"key1other", **fields)
     assert (error.code, error.stored_call.body_mac) == ("call_id_reused", b"key1first")
     assert not isinstance(harness.submit("c0", body_mac=b"key1first", **fields)[0], calls.Error)
+
+
+def test_request_that_has_left_during_its_read_does_not_run_beside_its_retry(harness):
+    commit, harness.commit = harness.commit, lambda: None
+    retry = submit(harness, "retry", is_retry=True)
+    harness.unsubscribe(submit(harness, "first"))
+    commit()
+    assert retry[0].call_id == "retry" and len(harness.host.take_commands(Dispatch)) == 1
+
+
+def test_retry_that_has_left_during_its_read_restarts_the_timeout_of_its_call(harness):
+    harness.unsubscribe(submit(harness, "first"))
+    harness.advance(8, harness.host)
+    commit, harness.commit = harness.commit, lambda: None
+    harness.unsubscribe(submit(harness, "retry", is_retry=True))
+    harness.commit = commit
+    harness.advance(8, harness.host)
+    assert submit(harness, "second-retry", is_retry=True)[0].call_id == "first"
+    assert not harness.host.take_commands(Abort)

@@ -112,7 +112,7 @@ class ProgramLoader:
         if type(request) is Unsubscribe:  # It applies at once, and again behind its request.
             self._unsubscribe(peer, request, now)
             if key in self.loading:
-                self.loading[key].append((peer, request, ()))
+                self._queue_unsubscribe(self.loading[key], peer, request)
         elif key in self.loading:
             self.loading[key].append((peer, request, list_call_keys(key, request)))
         elif program is not None and not self._needs_read(program, request):
@@ -160,6 +160,16 @@ class ProgramLoader:
         self._held_retries.discard_request(peer, request.request_id)
         if (program := self._waiters.unsubscribe(peer, request.request_id, now)) is not None:
             self._programs.forget_if_unused(program)
+
+    def _queue_unsubscribe(
+        self, requests: list[QueuedRequest], peer: int, unsubscribe: Unsubscribe
+    ) -> None:
+        """A request that its retry has overtaken is the last of `requests`."""
+        for last_peer, last, _ in requests[-1:]:
+            is_own = (last_peer, last.request_id) == (peer, unsubscribe.request_id)
+            if is_own and self._waiters.can_discard(last):
+                requests.pop()
+        requests.append((peer, unsubscribe, ()))
 
     def _can_claim_call(self, submit: Submit | None) -> bool:
         """Such a request admits nothing, so a shard can serve it after giving its slot away.

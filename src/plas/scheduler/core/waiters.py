@@ -14,6 +14,7 @@ from plas.protocol.calls import (
     CallState,
     Error,
     Results,
+    Submit,
     TextDelta,
     Wait,
 )
@@ -200,6 +201,16 @@ class Waiters:
             return None
         self._unregister_waiter(waiter)
         return self._abandon(waiter, Abandonment.CLIENT_LEFT)
+
+    def can_discard(self, request: object) -> bool:
+        """Return whether a queued request should not be served once its client has left.
+
+        A new call without an ID would run beside a retry that has overtaken it through another
+        gateway. A request that claims a call is served, which restarts that call's timeout.
+        """
+        if type(request) is not Submit or not request.retry_key:
+            return False
+        return not self._abandoned.can_claim(request)
 
     def remove_peer(self, peer: int, is_silent: bool, now: float) -> list[Program]:
         """Remove the waiting requests of a closed connection, and return their programs."""

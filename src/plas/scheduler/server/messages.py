@@ -213,7 +213,7 @@ class MessageHandler:
                 try:
                     if isinstance(request, GetUsage):
                         shard.handle_usage_request(peer, request, now)
-                    else:
+                    elif queued.unsubscribe is None or not shard.waiters.can_discard(request):
                         shard.handle_request(peer, request, now)
                     if queued.unsubscribe is not None:
                         shard.handle_request(peer, queued.unsubscribe, now)

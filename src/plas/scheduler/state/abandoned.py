@@ -239,6 +239,9 @@ class AbandonedCalls:
             return request.is_retry and self._tick_count < self._first_retry_tick
         return self._tick_count < entry.first_claimable_tick
 
+    def can_claim(self, request: Submit) -> bool:
+        return self._find_repeated_call(request) is not None
+
     def claim(self, request: Submit, waiter: Waiter) -> AbandonedCall | None:
         """Remove and return the most recently abandoned call that `request` repeats, if any."""
         entry = self._find_repeated_call(request)
