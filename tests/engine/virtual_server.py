@@ -4,6 +4,7 @@ import asyncio
 import json
 from types import SimpleNamespace
 from unittest.mock import patch
+from weakref import WeakValueDictionary
 
 import msgspec
 
@@ -55,7 +56,7 @@ class VirtualServer(Simulation):
         self.decoding_indexes = set()
         """The `responses` that stream a token every `TICK_S`. Add them before their dispatch."""
         self.left_at = None
-        self.prompts, self.prompt_locks = PromptCache(0), {}
+        self.prompts, self.prompt_loads = PromptCache(0), WeakValueDictionary()
         self.prompt_budget = WorkBudget(1 << 30)
         self.clock = SimpleNamespace(get_time=lambda: self.now, time_scale=1.0)
         self.has_other_engines = lambda _engine: has_other_engines

@@ -21,6 +21,7 @@ from plas.runtime.work_budget import WorkBudget
 from plas.scheduler.core.submission import RequestError
 from plas.scheduler.state import history, prompt_read
 from plas.scheduler.state.commits import CommitQueue
+from plas.scheduler.state.host_prompts import DROP_DELAY_S
 from plas.scheduler.state.prompt_read import MAX_PAGE_PARTS
 from tests.scheduler.shard_harness import build_finished
 from tests.scheduler.test_volatile_prompts import WAIT, list_contents, supply_prompt
@@ -39,7 +40,7 @@ class PromptHost:
 
     def __init__(self, harness, max_bytes=1 << 30):
         self.harness, self.prompts = harness, PromptCache(max_bytes)
-        self.prompt_locks, self.prompt_budget = WeakValueDictionary(), WorkBudget(1 << 20)
+        self.prompt_loads, self.prompt_budget = WeakValueDictionary(), WorkBudget(1 << 20)
         self.pages, self.supply_prompt = [], None
 
     async def fetch_prompt(self, dispatch, request):
@@ -109,6 +110,37 @@ def test_prefix_of_a_fan_out_is_sent_and_held_once(harness, monkeypatch, cause):
     sizes = {id(item): len(item) for prompt in prompts for item in prompt.shared_messages}
     assert sum(sizes.values()) < 2 * prompts[0].message_bytes
     assert prompts[0].item_count < 2 * MERGED_ITEM_COUNT
+
+
+@pytest.mark.parametrize("cause", ["takeover", "small cache"])
+def test_concurrent_loads_share_a_prefix_that_the_cache_has_lost(harness, cause):
+    host = PromptHost(harness, 1 if cause == "small cache" else 1 << 30)
+    texts, fetch_prompt = complete_chain(harness, CHAIN_LENGTH), host.fetch_prompt
+
+    def discard_and_fetch(dispatch, request):
+        host.prompts.discard_owner(host)
+        return fetch_prompt(dispatch, request)
+
+    if cause == "takeover":
+        host.fetch_prompt = discard_and_fetch
+    start_fan_out(harness, f"c{CHAIN_LENGTH - 1}")
+    prompts = host.load_prompts(dispatches := harness.host.take_commands(Dispatch))
+    assert list(map(list_texts, prompts)) == [[*texts, item.call_id] for item in dispatches]
+    assert len(prompts) == FAN_OUT and sum(map(len, host.pages)) <= CHAIN_LENGTH + FAN_OUT + 1
+    assert (host.prompts.cached_bytes, len(host.prompt_loads)) == (0, 0)
+
+
+def test_erasures_beside_an_open_attempt_share_one_drop(build_harness):
+    harness = build_harness(spec_fields={"is_server": True})
+    complete_chain(harness, 4)
+    harness.send(calls.DeleteCall, "c3")
+    assert harness.host.take_commands(DropPrompts) == [DropPrompts("t", "p")]
+    for call_id in ("c2", "c1"):
+        harness.submit(f"before {call_id}", parent="c0", content=encode_texts("f"))
+        harness.send(calls.DeleteCall, call_id)
+        assert not harness.host.take_commands(DropPrompts)
+        harness.advance(0.6 * DROP_DELAY_S, harness.host)
+    assert harness.host.take_commands(DropPrompts) == [DropPrompts("t", "p")]
 
 
 def test_redispatch_of_fan_outs_decodes_each_chain_once(harness, monkeypatch):

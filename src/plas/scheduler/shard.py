@@ -191,6 +191,7 @@ class Shard:
         self.prompt_cache = prompt_cache = PromptCache(self.limits.prompt_cache_bytes)
         self.volatile_prompts = VolatilePrompts(commits, prompt_cache, abandoned)
         host_prompts = HostPrompts(commits, self.hosts, prompt_cache, self.volatile_prompts)
+        self._host_prompts = host_prompts
         self.call_index = CallIndex(commits, self._guard.slot_maps if self._guard else None)
         context = PoolContext(
             settings,
@@ -449,6 +450,7 @@ class Shard:
             self.lifecycle.cancel_call(call, PROMPT_LOST_CAUSE, now)
         for attempt in self.volatile_prompts.list_blocked_attempts():
             self.pools.by_model[attempt.member.model].attempts.abort_attempt(attempt)
+        self._host_prompts.tick(elapsed_wall_s)
         self.statistics.recorder.tick(now)
         if self._resize is not None:
             self._resize.tick(now)

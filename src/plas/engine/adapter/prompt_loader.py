@@ -4,17 +4,17 @@ The attempts of one program take turns, so the branches of a fan-out find the pr
 one has loaded. See journal/prompt-pages.md.
 """
 
-import asyncio
-
 import msgspec
 
 from plas.engine.adapter.conversation import AssembledPrompt, extend_prompt
 from plas.engine.host.prompt_cache import (
     ENTRY_OVERHEAD_BYTES,
+    PromptKey,
     get_base_id,
     get_prompt_id,
 )
 from plas.engine.host.server import EngineHost
+from plas.engine.host.shared_load import SharedLoad
 from plas.protocol.calls import GetPrompt, Prompt, PromptPart, compute_prompt_id
 from plas.protocol.chat import measure_content
 from plas.protocol.engines import Dispatch
@@ -39,15 +39,16 @@ class PromptLoader:
 
     async def load_prompt(self) -> AssembledPrompt:
         """Raises `InvalidPromptError`."""
+        load = self._host.prompt_loads.setdefault(self._program, SharedLoad())
         pages = [await self._receive_last_page()]  # It can wait for a gateway, so it has no lock.
-        async with self._host.prompt_locks.setdefault(self._program, asyncio.Lock()):
-            prompt = await self._fetch_earlier_pages(pages)
+        async with load.lock:
+            prompt = await self._fetch_earlier_pages(load, pages)
             prompt_id = pages[-1].base_id
             while pages:
                 parts = pages.pop().parts
                 cost_bytes = sum(map(_estimate_cost, parts), REQUEST_COST_BYTES)
                 await self._host.prompt_budget.reserve(cost_bytes)
-                prompt_id, prompt = self._add_parts(prompt_id, prompt, parts)
+                prompt_id, prompt = self._add_parts(load, prompt_id, prompt, parts)
             return prompt
 
     async def _receive_last_page(self) -> Prompt:
@@ -59,20 +60,25 @@ class PromptLoader:
         parts = _decode_parts(encoded_parts)
         return Prompt(0, parts, base_id=base_id, base_call_id=dispatch.base_call_id)
 
-    async def _fetch_earlier_pages(self, pages: list[Prompt]) -> AssembledPrompt:
-        """Append to `pages` until the cache has the prefix of the last one, and return that."""
-        prompts, call_index = self._program.values, self._dispatch.call_index
+    async def _fetch_earlier_pages(self, load: SharedLoad, pages: list[Prompt]) -> AssembledPrompt:
+        """Append to `pages` until the host has the prefix of the last one, and return that."""
+        call_index = self._dispatch.call_index
         while base_id := pages[-1].base_id:
-            base: AssembledPrompt | None = prompts.get((base_id, self._is_vllm))
-            if base is not None:
+            if (base := self._find_prompt(load, (base_id, self._is_vllm))) is not None:
                 self._host.prompts.mark_key_used(self._program, (base_id, self._is_vllm))
                 return base
-            known_ids = tuple(key[0] for key in prompts if key[1] == self._is_vllm)
+            keys = self._program.values | load.prompts
+            known_ids = tuple(key[0] for key in keys if key[1] == self._is_vllm)
             page = await self._fetch_page(pages[-1].base_call_id, bool(base_id % 2), known_ids)
             if not call_index or page.parts[-1].call_index in (0, call_index):
                 pages.clear()  # A gateway, or a shard of release 0.5.0, has sent the whole prompt.
             pages.append(page)
         return AssembledPrompt(self._is_vllm)
+
+    def _find_prompt(self, load: SharedLoad, key: PromptKey) -> AssembledPrompt | None:
+        if key in self._program.values:
+            load.prompts[key] = self._program.values[key]
+        return load.prompts.get(key)
 
     async def _fetch_page(
         self, call_id: str, has_output: bool, known_ids: tuple[int, ...]
@@ -85,7 +91,7 @@ class PromptLoader:
         return await self._host.fetch_prompt(dispatch, request)
 
     def _add_parts(
-        self, base_id: int, base: AssembledPrompt, parts: list[PromptPart]
+        self, load: SharedLoad, base_id: int, base: AssembledPrompt, parts: list[PromptPart]
     ) -> tuple[int, AssembledPrompt]:
         """Cache each prefix that a later call can extend, and return the longest with its ID."""
         program, steps = self._program, [(get_prompt_id(self._dispatch), parts)]
@@ -95,8 +101,8 @@ class PromptLoader:
             if prompt_id == base_id:
                 continue
             key, base_key = (prompt_id, self._is_vllm), (base_id, self._is_vllm)
-            if (prompt := program.values.get(key)) is None:
-                prompt = extend_prompt(base, new_parts)
+            if (prompt := self._find_prompt(load, key)) is None:
+                prompt = load.prompts[key] = extend_prompt(base, new_parts)
                 # After an eviction of its base, it would keep that text without counting it.
                 if not base_id or base_key in program.values:
                     size_bytes = ENTRY_OVERHEAD_BYTES + prompt.new_bytes

@@ -21,6 +21,7 @@ from plas.engine.host.poll_timer import Poll, PollTimer, select_slice
 from plas.engine.host.prompt_cache import ProgramPrompts, PromptCache
 from plas.engine.host.response_gate import ResponseGate
 from plas.engine.host.result_spool import ResultSpool
+from plas.engine.host.shared_load import SharedLoad
 from plas.engine.interface import Engine, ShareableEngine, SuspectableEngine
 from plas.protocol.calls import AnyReply, GetPrompt, Prompt
 from plas.protocol.engines import Dispatch, PromptCounted
@@ -71,7 +72,7 @@ class EngineHost:
         self._initial_shard_count = config.get_shard_count(cell) or 1
         self.is_draining = False
         self.prompts = PromptCache(config.limits.prompt_cache_bytes)
-        self.prompt_locks = WeakValueDictionary[ProgramPrompts, asyncio.Lock]()
+        self.prompt_loads = WeakValueDictionary[ProgramPrompts, SharedLoad]()
         self.prompt_budget = WorkBudget(MAX_PROMPT_BYTES_PER_ITERATION)
         self.response_gate = ResponseGate(self._is_result_blocked)
         self.clock = ModelClock(config.time_scale)

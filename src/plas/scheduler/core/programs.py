@@ -314,7 +314,7 @@ class Programs:
         if erased := erase_summaries(program, is_deletion):
             self._commits.transaction.erased_calls.setdefault(program.key, []).extend(erased)
             self.idle_bytes += (program.history_bytes - previous_bytes) * (program.key in self.idle)
-            self._host_prompts.discard_program(program)
+            self._host_prompts.discard_erased_text(program)
 
     def add_forwarding_record(self, program: Program, session_hash: str, now: float) -> None:
         """Store a tombstone for `program`, which has no call, so that its ID stays taken here."""

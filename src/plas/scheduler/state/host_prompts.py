@@ -5,6 +5,7 @@ eviction. A dispatch carries at most one page, and the host requests whatever el
 See journal/prompt-path.md and journal/prompt-pages.md.
 """
 
+from collections import OrderedDict
 from functools import partial
 
 import msgspec
@@ -20,6 +21,8 @@ from plas.scheduler.state.volatile_prompts import VolatilePrompts
 
 NO_ATTEMPT_ID = -1
 """As a `base_attempt_id`, this makes a host of release 0.5.0 request the whole prompt."""
+DROP_DELAY_S = 30.0
+"""Wall seconds for which hosts keep the erased text of a program that has open attempts."""
 
 
 class _SentPrompts(msgspec.Struct, gc=False):
@@ -42,6 +45,8 @@ class HostPrompts:
         self._volatile_prompts = volatile_prompts
         self._sent: dict[str, dict[HostLink, _SentPrompts]] = {}
         """By the key of a live program."""
+        self._drop_times: OrderedDict[Program, float] = OrderedDict()
+        self._clock_s = 0.0
 
     def attach_prompt(self, call: OpenCall, link: HostLink, dispatch: Dispatch) -> None:
         """Attach the last page if the commit of `dispatch` has capacity, which saves a request."""
@@ -72,9 +77,29 @@ class HostPrompts:
                     self._commits.reads.gather_values(program.tenant, program.program_id, *reads)
         attempt_ids[compute_prompt_id(record.index, False)] = dispatch.attempt_id
 
+    def discard_erased_text(self, program: Program) -> None:
+        """Open attempts keep their prompts, so each drop can cost their host another copy.
+
+        Erasures therefore share one. No prompt of a later call extends that of an erased one.
+        """
+        if program.attempts:
+            self._cache.discard_program(program)
+            self._drop_times.setdefault(program, self._clock_s + DROP_DELAY_S)
+        else:
+            self.discard_program(program)
+
+    def tick(self, elapsed_wall_s: float) -> None:
+        self._clock_s += elapsed_wall_s
+        while self._drop_times and next(iter(self._drop_times.values())) <= self._clock_s:
+            self._drop_from_hosts(next(iter(self._drop_times)))
+
     def discard_program(self, program: Program) -> None:
         """Remove the program's text from this shard and from the hosts."""
         self._cache.discard_program(program)
+        self._drop_from_hosts(program)
+
+    def _drop_from_hosts(self, program: Program) -> None:
+        self._drop_times.pop(program, None)
         for link in self._sent.pop(program.key, ()):
             self._hosts.add_command(link, DropPrompts(program.tenant, program.program_id))
 
