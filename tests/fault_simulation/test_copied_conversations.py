@@ -1,11 +1,16 @@
 """A follow-up that copies its parent's conversation has the limits of one that continues it."""
 
+from unittest.mock import Mock
+
 import pytest
+from msgspec.structs import replace
 
 from plas.gateway import large_bodies
+from plas.gateway.capacity import Capacity
 from plas.gateway.compatible import sender
-from plas.gateway.compatible.prompt_pages import PromptPages
+from plas.gateway.compatible.prompt_pages import MESSAGE_COST_BYTES, PromptPages
 from plas.gateway.compatible.responses_chain import decode_parent
+from plas.runtime.work_budget import WorkBudget
 from plas.scheduler.core import lifecycle, submission
 from plas.scheduler.state import prompt_read
 from tests.fault_simulation.fleet.history import Request
@@ -106,3 +111,50 @@ def test_large_bodies_and_copies_are_translated_outside_the_event_loop(start_fle
     assert [response.status for response in responses] == [200, 200, 400]
     assert responses[1].body["usage"]["input_tokens"] > 30_000 // 4
     assert sizes == [2, 2, 3, 2]
+
+
+def start_copies(fleet, path, parent_id, copy_count):
+    bodies = (
+        {"input": "a", "max_output_tokens": 4, "previous_response_id": parent_id}
+        | {"instructions": f"copy {index}"}
+        for index in range(copy_count)
+    )
+    return [start_request(fleet, Request("POST", path, HEADERS, body)) for body in bodies]
+
+
+@pytest.mark.parametrize("path", ["/v1/responses", "/v1/responses/input_tokens"])
+def test_copies_count_in_the_buffer_of_their_gateway(start_fleet, monkeypatch, path):
+    monkeypatch.setattr(prompt_read, "MAX_PAGE_TEXT_BYTES", 1)
+    fleet, capacities, add_operation = start_fleet(), set(), Capacity.add_operation
+    parent_id = send_turns(fleet, [{}] * 3)[-1].body["id"]
+
+    def add_with_small_limit(capacity, *arguments):
+        capacity.settings = replace(capacity.settings, buffered_bytes=100_000)
+        capacities.add(capacity)
+        add_operation(capacity, *arguments)
+
+    monkeypatch.setattr(Capacity, "add_operation", add_with_small_limit)
+    tasks = start_copies(fleet, path, parent_id, 20)
+    fleet.simulation.run_until(lambda: all(task.done() for task in tasks), 120, "no reply")
+    assert {task.result().error_code for task in tasks} == {None, "gateway_overloaded"}
+    assert {capacity.buffered_bytes for capacity in capacities} == {0}
+
+
+@pytest.mark.parametrize("path", ["/v1/responses", "/v1/responses/input_tokens"])
+@pytest.mark.parametrize(("message_count", "is_in_thread"), [(1000, False), (9000, True)])
+def test_copy_of_short_messages_costs_by_their_count(
+    start_fleet, monkeypatch, path, message_count, is_in_thread
+):
+    fleet, messages = start_fleet(), [{"role": "user", "content": "a"}] * message_count
+    parent_id = send_turns(fleet, [{"input": messages}])[-1].body["id"]
+    translate_in_thread, costs = Mock(wraps=large_bodies.translate_in_thread), []
+    for module in (sender, large_bodies):
+        monkeypatch.setattr(module, "translate_in_thread", translate_in_thread)
+    reserve = WorkBudget.reserve
+    monkeypatch.setattr(
+        WorkBudget, "reserve", lambda budget, cost: costs.append(cost) or reserve(budget, cost)
+    )
+    [task] = start_copies(fleet, path, parent_id, 1)
+    fleet.simulation.run_until(task.done, 120, "no reply")
+    assert (task.result().status, translate_in_thread.called) == (200, is_in_thread)
+    assert [cost > message_count * MESSAGE_COST_BYTES for cost in costs] == [True]

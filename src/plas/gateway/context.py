@@ -24,8 +24,10 @@ from plas.gateway.tracing import assign_request_ids, log_access
 from plas.protocol.multiplex import SHED_HEADER
 from plas.runtime.config import ClusterConfig
 from plas.runtime.security import renew_server_context
+from plas.runtime.work_budget import WorkBudget
 
 HEALTH_PATH = "/health"
+MAX_COPY_BYTES_PER_ITERATION = 1 << 20
 _SHED_HEADER = SHED_HEADER.encode()
 
 logger = logging.getLogger(__name__)
@@ -52,6 +54,7 @@ class Gateway:
         self.tls_context: ssl.SSLContext | None = None
         self.monitors: list[Callable[[], Coroutine[Any, Any, None]]] = []
         """Loops that poll the shards, which the gateway's process runs while it serves."""
+        self.copy_budget = WorkBudget(MAX_COPY_BYTES_PER_ITERATION)
         self.next_upload_times: dict[str, float] = {}
         """By tenant, when its next large body or copy can start. A missing tenant's can at once."""
         self.first_canonical_call_at: float | None = None

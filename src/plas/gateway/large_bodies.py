@@ -6,7 +6,7 @@ A body of 32 MB takes about 1 s from the gateway to the server. See journal/gate
 import asyncio
 import re
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
@@ -19,6 +19,7 @@ from plas.protocol.segments import BYTES_PER_TOKEN, find_context_overflow
 
 MAX_INLINE_BYTES = 4 * 1024 * 1024
 """Translating this much takes about 50 ms, so a worker thread gets every larger prompt."""
+MAX_UNQUEUED_COPY_BYTES = 256 * 1024
 MAX_UNPACED_BYTES = 8 * 1024 * 1024
 TENANT_BYTES_PER_S = 16 * 1024 * 1024
 MAX_DELAY_S = 20.0
@@ -79,12 +80,7 @@ class LargeBodyPacer:
             _reserve_time(self._gateway, exchange, BYTES_PER_VALUE * value_count, 0.0)
 
     async def _call_later(self, delay_s: float, handler: Handler, exchange: Exchange) -> None:
-        server, body_bytes = self._gateway.server, len(exchange.body)
-        server.add_buffered_bytes(exchange.uploader, body_bytes)
-        try:
-            await asyncio.sleep(delay_s)
-        finally:
-            server.add_buffered_bytes(exchange.uploader, -body_bytes)
+        await _hold_buffer(self._gateway, exchange, len(exchange.body), asyncio.sleep(delay_s))
         if coroutine := handler(exchange):
             await coroutine
 
@@ -93,9 +89,39 @@ async def translate_in_thread(
     gateway: Gateway, exchange: Exchange, size_bytes: int, translate: Callable[[], T]
 ) -> T:
     """`translate` must change no state that other requests share."""
+    future = asyncio.get_running_loop().run_in_executor(_executor, translate)
+    return await _hold_buffer(gateway, exchange, size_bytes, future)
+
+
+async def translate_by_size(
+    gateway: Gateway, exchange: Exchange, size_bytes: int, translate: Callable[[], T]
+) -> T:
+    if size_bytes <= MAX_INLINE_BYTES:
+        return translate()
+    return await translate_in_thread(gateway, exchange, size_bytes, translate)
+
+
+async def wait_for_copy_budget(gateway: Gateway, exchange: Exchange, cost_bytes: int) -> None:
+    """The pages of many copies can arrive in one event. Raises `HttpError`."""
+    if cost_bytes <= MAX_UNQUEUED_COPY_BYTES:
+        return
+    if gateway.server.is_over_buffer_limit(cost_bytes, exchange.uploader):
+        message = "too many bodies and copied conversations wait for their translation"
+        raise HttpError(503, "too_many_uploads", message, 1.0)
+    await _hold_buffer(gateway, exchange, cost_bytes, gateway.copy_budget.reserve(cost_bytes))
+
+
+def measure_buffered_copy(gateway: Gateway, text_bytes: int) -> int:
+    """A copy counts at most as the largest body, for which `buffered_bytes` has capacity."""
+    return min(text_bytes, gateway.config.limits.body_bytes)
+
+
+async def _hold_buffer(
+    gateway: Gateway, exchange: Exchange, size_bytes: int, awaitable: Awaitable[T]
+) -> T:
     gateway.server.add_buffered_bytes(exchange.uploader, size_bytes)
     try:
-        return await asyncio.get_running_loop().run_in_executor(_executor, translate)
+        return await awaitable
     finally:
         gateway.server.add_buffered_bytes(exchange.uploader, -size_bytes)
 

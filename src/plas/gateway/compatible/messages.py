@@ -35,6 +35,7 @@ from plas.gateway.context import Gateway
 from plas.gateway.errors import decode_json
 from plas.gateway.hashing import EncodedMessage
 from plas.gateway.http.exchange import Exchange, HttpError
+from plas.gateway.large_bodies import translate_by_size
 from plas.gateway.prompts import PromptEncoder
 from plas.protocol.calls import Admitted, Call, TextDelta
 from plas.protocol.chat import ToolCall, decode_details, get_token_count, split_refusal
@@ -201,8 +202,12 @@ class EmptyMessageRenderer(MessageRenderer):
 
 async def count_message_tokens(gateway: Gateway, exchange: Exchange) -> None:
     gateway.authenticator.get_tenant(exchange)  # Before the work of decoding.
-    request = decode_request(gateway.prompts, exchange.body, None, is_whole=True)
-    token_count = await count_prompt_tokens(gateway, exchange, request.call, request.identity.model)
+    body = exchange.body
+    decode = partial(decode_request, gateway.prompts, body, None, is_whole=True)
+    request = await translate_by_size(gateway, exchange, len(body), decode)
+    token_count = await count_prompt_tokens(
+        gateway, exchange, lambda: request.call, len(body), request.identity.model
+    )
     exchange.respond(200, _encode(TokenCountResponse(token_count)))
 
 

@@ -12,7 +12,7 @@ from plas.gateway.call_sender import CallSender
 from plas.gateway.compatible.delivery import Completion, ParentRead, StreamedCompletion
 from plas.gateway.compatible.models import DEFAULT_MODEL
 from plas.gateway.compatible.programs import find_session, find_session_hash
-from plas.gateway.compatible.prompt_pages import PromptPages
+from plas.gateway.compatible.prompt_pages import PromptPages, estimate_copy_cost
 from plas.gateway.compatible.requests import (
     Api,
     CompletionRequest,
@@ -33,9 +33,12 @@ from plas.gateway.identifiers import (
 )
 from plas.gateway.large_bodies import (
     MAX_INLINE_BYTES,
+    MAX_UNQUEUED_COPY_BYTES,
     is_too_dense,
+    measure_buffered_copy,
     reserve_copy,
     translate_in_thread,
+    wait_for_copy_budget,
 )
 from plas.gateway.pending import Resubmitter
 from plas.gateway.prompts import PromptEncoder, encode_whole_prompt
@@ -62,6 +65,8 @@ class CompletionSender(CallSender):
     is_inferred: bool
     optional_location: Location | None = None
     """While set, a request gets `program_not_found` if this shard is out before it has answered."""
+    copied_bytes = 0
+    """The part of `gateway.buffered_bytes` that a copy of the parent's conversation takes."""
 
     def __init__(self, gateway: Gateway, exchange: Exchange, api: Api) -> None:
         tenant, headers = gateway.authenticator.get_tenant(exchange), exchange.headers
@@ -208,10 +213,20 @@ class CompletionSender(CallSender):
             if isinstance(page, calls.Error):
                 return page
             pages.add_page(page)
+            self.copied_bytes = measure_buffered_copy(self.gateway, pages.text_bytes)
             delay_s = reserve_copy(self.gateway, self.exchange, page.text_bytes)
             if delay_s:
                 yield partial(self._start_wait, partial(asyncio.sleep, delay_s))
         return pages.join_pages()
+
+    def translate_copy(self, prompt: calls.Prompt, translate: Callable[[], T]) -> Steps[T]:
+        """Call `translate` for the result of `read_parent_prompt`."""
+        cost_bytes = len(self.body) + estimate_copy_cost(prompt)
+        if cost_bytes > MAX_UNQUEUED_COPY_BYTES:
+            wait = partial(wait_for_copy_budget, self.gateway, self.exchange, cost_bytes)
+            if error := (yield partial(self._start_wait, wait)):
+                raise error
+        return (yield from self.run_translation(cost_bytes, translate))
 
     def _start_wait(self, wait: Callable[[], Awaitable[None]], resume: Resume) -> None:
         def resume_stream(outcome: object) -> None:
@@ -282,7 +297,8 @@ class CompletionSender(CallSender):
         if not self.is_inferred:
             session_hash = find_session_hash(self.headers, self.tenant, request.program_id)
         cell = owners.locate(request)
-        owners.start(operation, cell, request, inf, len(self.body), on_error, session_hash)
+        buffered_bytes = max(len(self.body), self.copied_bytes)
+        owners.start(operation, cell, request, inf, buffered_bytes, on_error, session_hash)
         self.exchange.on_disconnect = operation.handle_disconnect
         if self.optional_location is not None:
             self._check_outage(operation, self.optional_location)

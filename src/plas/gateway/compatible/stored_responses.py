@@ -1,12 +1,13 @@
 """The routes of the Responses API that run no call. See journal/stored-responses.md."""
 
 import asyncio
+from functools import partial
 from typing import Literal, TypeVar
 
 import msgspec
 
 from plas.gateway.compatible.models import DEFAULT_MODEL
-from plas.gateway.compatible.prompt_pages import PromptPages
+from plas.gateway.compatible.prompt_pages import PromptPages, estimate_copy_cost
 from plas.gateway.compatible.requests import MissingInputError, ParentCall
 from plas.gateway.compatible.responses import API
 from plas.gateway.compatible.responses_chain import (
@@ -19,7 +20,12 @@ from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import RESPONSES_PATH
-from plas.gateway.large_bodies import reserve_copy
+from plas.gateway.large_bodies import (
+    measure_buffered_copy,
+    reserve_copy,
+    translate_by_size,
+    wait_for_copy_budget,
+)
 from plas.protocol import calls
 from plas.protocol.base import Reply
 
@@ -70,15 +76,17 @@ async def count_input_tokens(gateway: Gateway, exchange: Exchange) -> None:
         gateway.authenticator.get_tenant(exchange),
         API.create_decoder(gateway, exchange),
     )
+    cost_bytes = len(exchange.body)
+    decode_body = partial(decode, gateway.prompts, exchange.body, None, True)
     while True:
         try:
-            request = decode(gateway.prompts, exchange.body, None, True)
+            request = await translate_by_size(gateway, exchange, cost_bytes, decode_body)
             break
         except MissingInputError as error:
             await error.load_input()
     if request.rejection is not None:
         raise request.rejection
-    call, model = request.call, request.identity.model
+    build_call, model = lambda: request.call, request.identity.model
     if (parent := request.parent) is not None:
         try:
             prompt = await _read_prompt(gateway, exchange, tenant, parent)
@@ -88,9 +96,11 @@ async def count_input_tokens(gateway: Gateway, exchange: Exchange) -> None:
             raise
         if (output := prompt.parts[-1].output) is None:
             raise build_previous_response_error("it has not completed")
-        call = parent.copy_prompt(prompt.parts)
+        build_call = partial(parent.copy_prompt, prompt.parts)
+        cost_bytes += estimate_copy_cost(prompt)
+        await wait_for_copy_budget(gateway, exchange, cost_bytes)
         model = output.model if model == DEFAULT_MODEL else model
-    token_count = await count_prompt_tokens(gateway, exchange, call, model)
+    token_count = await count_prompt_tokens(gateway, exchange, build_call, cost_bytes, model)
     exchange.respond(200, msgspec.json.encode(InputTokenCount(token_count)))
 
 
@@ -125,18 +135,20 @@ async def _read_prompt(
     name = gateway.owners.slot_map.model_table.get_model_name(call.model_index)
     pages = PromptPages(tenant, call.program_id, call.call_id, name)
     while pages.next_request is not None:
-        pages.add_page(page := await _fetch_reply(gateway, pages.next_request, calls.Prompt))
+        buffered_bytes = measure_buffered_copy(gateway, pages.text_bytes)
+        page = await _fetch_reply(gateway, pages.next_request, calls.Prompt, buffered_bytes)
+        pages.add_page(page)
         await asyncio.sleep(reserve_copy(gateway, exchange, page.text_bytes))
     return pages.join_pages()
 
 
 async def _fetch_reply(
-    gateway: Gateway, request: calls.Request, reply_type: type[ReplyT]
+    gateway: Gateway, request: calls.Request, reply_type: type[ReplyT], buffered_bytes: int = 0
 ) -> ReplyT:
     owners = gateway.owners
     try:
         cell = owners.locate(request)
-        reply = await owners.fetch(cell, request, owners.settings.outcome_timeout_s)
+        reply = await owners.fetch(cell, request, owners.settings.outcome_timeout_s, buffered_bytes)
     except HttpError as error:
         if error.code in _MISSING_CALL_CODES:
             raise _build_not_found_error(error.message) from None

@@ -1,7 +1,7 @@
 """Sends a token count, which belongs to no program, to whichever cell answers."""
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 
@@ -9,9 +9,10 @@ from plas.gateway.context import Gateway
 from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange
 from plas.gateway.identifiers import generate_call_id
+from plas.gateway.large_bodies import translate_by_size
 from plas.gateway.owners import Owners
 from plas.gateway.prompts import CallInput
-from plas.protocol.calls import AnyReply, CountTokens, TokenCount
+from plas.protocol.calls import AnyReply, CountTokens, Submit, TokenCount
 from plas.protocol.segments import count_tokens
 
 HEDGE_DELAY_S = 2.0
@@ -21,11 +22,19 @@ MAX_SAMPLE_COUNT = 64
 
 
 async def count_prompt_tokens(
-    gateway: Gateway, exchange: Exchange, call: CallInput, model: str
+    gateway: Gateway,
+    exchange: Exchange,
+    build_call: Callable[[], CallInput],
+    cost_bytes: int,
+    model: str,
 ) -> int:
-    """Return a real server's count of the whole prompt of `call`, or else the estimate."""
+    """Return a real server's count of the call's whole prompt, or else the estimate."""
     tenant = gateway.authenticator.get_tenant(exchange)
-    submit = gateway.prompts.build_submit(tenant, "", "", call, is_incremental=False)
+
+    def build_submit() -> Submit:
+        return gateway.prompts.build_submit(tenant, "", "", build_call(), is_incremental=False)
+
+    submit = await translate_by_size(gateway, exchange, cost_bytes, build_submit)
     query = CountTokens(0, 0, tenant, "", submit.content, submit.sampling.options, model)
     buffered_bytes = max(len(exchange.body), len(submit.content))
     reply = await fetch_token_count(gateway.owners, query, buffered_bytes)

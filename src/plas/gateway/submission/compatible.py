@@ -44,7 +44,7 @@ from plas.protocol.call_keys import (
     is_generated_call_id,
 )
 from plas.protocol.calls import Error, PromptPart, Submit
-from plas.protocol.chat import ChatMessage, measure_content
+from plas.protocol.chat import ChatMessage
 
 FULL_PROGRAM_RETRY_AFTER_S = 1.0
 FORMER_ROOT_WINDOW_S = 3600.0
@@ -375,8 +375,8 @@ class Submission(CompletionSender):
             raise self.convert_error(prompt)
         # The copy has no `parent`, from which a shard would take the model.
         self.model_name = self.model_name or prompt.model_name
-        size_bytes = len(self.body) + sum(measure_content(part.content) for part in prompt.parts)
-        whole = yield from self.run_translation(size_bytes, self._encode_copy, parent, prompt.parts)
+        encode_copy = partial(self._encode_copy, parent, prompt.parts)
+        whole = yield from self.translate_copy(prompt, encode_copy)
         return replace(submit, **_get_prompt_fields(whole))
 
     def _encode_copy(self, parent: Parent, parts: list[PromptPart]) -> Submit:
