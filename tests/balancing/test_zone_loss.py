@@ -137,3 +137,18 @@ def test_stream_with_a_dependent_outlasts_a_partition_that_includes_its_gateway(
         assert_complete(fleet, stream)
     fleet.wait_for_calls(follow_up)
     assert count_streamed_attempts(fleet) == 2
+
+
+def test_partition_of_a_standby_does_not_count_as_the_silence_of_a_host(fleet):
+    owner, host = fleet.zone[0], fleet.host_processes["host-1"]
+    streams = [start_stream(fleet, max_tokens=5000, user=f"long-{index}") for index in range(2)]
+    fleet.zone = [process for process in fleet.list_processes("scheduler") if process is not owner]
+    isolate_zone(fleet, 1000)
+    fleet.run_for(20)
+    fleet.simulation.sockets.blocked.clear()
+    fleet.zone = [host]
+    isolate_zone(fleet, 15)
+    fleet.run_for(2)
+    owner.kill()
+    for stream in streams:
+        assert_complete(fleet, stream, 5000)

@@ -7,7 +7,7 @@ from itertools import count
 from msgspec.structs import replace
 
 from plas.protocol import rpc
-from plas.protocol.settings import STARTED_STREAM_TIMEOUT_S
+from plas.protocol.settings import HOST_TIMEOUT_S, STARTED_STREAM_TIMEOUT_S
 from plas.protocol.statistics import FailureSummary
 from plas.protocol.wire import Announcement, HostSummary, PeerRole, Ping, Probe
 from plas.scheduler.server.round_trips import PeerRoundTrips
@@ -17,6 +17,8 @@ RESPONSIVE_SILENT_TICKS = 4
 MAX_SILENT_TICKS = 24
 MAX_SILENT_PING_INTERVALS = 3
 MAX_HOST_SILENCE_S = 600.0
+MAX_SILENCE_DIFFERENCE_S = 1.0
+"""Silences that differ by no more than this can have begun with the same partition."""
 
 logger = logging.getLogger(__name__)
 _NO_PING = Ping()
@@ -80,7 +82,7 @@ class Peers:
     def record_ping(self, connection: rpc.Connection, ping: Ping) -> None:
         self.pings[connection] = ping
         if ping.role == "engine_host":
-            self.host_silences_s[ping.node_id] = 0.0
+            self._reset_host_silences(ping.node_id)
         if ping.host is not None:
             self.closed_hosts.pop(ping.host.incarnation, None)
         if ping.echoed_at is not None:
@@ -179,3 +181,12 @@ class Peers:
                 connection.send_urgent(replace(announcement, has_slow_link=True))
             elif includes_remote_peers or role != "remote":
                 connection.send_urgent(announcement)
+
+    def _reset_host_silences(self, incarnation: int) -> None:
+        """If a host returns, this scheduler can have been cut off, also from the other hosts."""
+        silences_s = self.host_silences_s
+        if (ended_silence_s := silences_s.get(incarnation, 0.0)) > HOST_TIMEOUT_S:
+            for key, silence_s in silences_s.items():
+                if abs(silence_s - ended_silence_s) <= MAX_SILENCE_DIFFERENCE_S:
+                    silences_s[key] = 0.0
+        silences_s[incarnation] = 0.0
