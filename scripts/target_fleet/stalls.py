@@ -43,7 +43,8 @@ def divide_stall(stall: StallTrace, loss_s: float) -> dict[str, float]:
     """Return parts that add up to the stall.
 
     `outage` is its time after the loss, less the waits for the remaining servers.
-    `returned_attempts` is the time in attempts that such a server was too full to start.
+    `returned_attempts` is the time in earlier attempts, from `FAILOVER_S` after the loss on. Such a
+    server was usually too full to start them, but the trace cannot tell that from a lost attempt.
     """
     started_s = min(max(stall.started_s, loss_s), stall.ended_s)
     times_s = stall.attempt_times_s or (math.inf,) * 4
@@ -68,7 +69,7 @@ def divide_stall(stall: StallTrace, loss_s: float) -> dict[str, float]:
 def summarize_stalls(stalls: list[StallTrace], loss_s: float) -> dict[str, object]:
     """An open call has no timing, so only the stalls of completed calls are divided."""
     rows = [(divide_stall(stall, loss_s), stall) for stall in stalls if stall.attempt_times_s]
-    rows.sort(key=lambda row: -row[0]["outage"])
+    rows.sort(key=lambda row: -row[0]["outage"] - row[0]["returned_attempts"])
     long_parts = [parts for parts, _ in rows if sum(parts.values()) > STALL_LIMIT_S]
     return {
         "outages_over_limit": sum(parts["outage"] > STALL_LIMIT_S for parts, _ in rows),

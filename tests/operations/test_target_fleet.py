@@ -22,7 +22,7 @@ from scripts.target_fleet.hops import build_timelines, divide_path
 from scripts.target_fleet.layout import MODEL_SHARES, RELAY_PORT, ZONE_COUNT, Layout
 from scripts.target_fleet.machine import build_proxy_config
 from scripts.target_fleet.servers import DirectedStore, Directive
-from scripts.target_fleet.stalls import RequestTrace, StallTrace, divide_stall
+from scripts.target_fleet.stalls import RequestTrace, StallTrace, divide_stall, summarize_stalls
 from scripts.target_fleet.tracing import TraceRecord
 from scripts.target_fleet.workload import RESUMED_SUFFIX, Run, list_live_programs, sample_programs
 
@@ -130,6 +130,15 @@ def test_wait_in_a_full_server_behind_a_surviving_gateway_is_no_outage(responded
     stall = StallTrace(102, 141, [request], (140, 140, 140, 141), max_wait_s=39)
     parts_s = divide_stall(stall, loss_s=100)
     assert (parts_s["outage"], parts_s["returned_attempts"]) == (outage_s, 38 - outage_s)
+
+
+def test_summary_lists_a_long_stall_in_earlier_attempts_first():
+    request = RequestTrace(101, responded_s=111)
+    blocked = StallTrace(101, 202, [request], (201, 201, 201, 202), max_wait_s=101)
+    resent = StallTrace(100, 126, [RequestTrace(125)], (125, 125, 125, 126))
+    summary = summarize_stalls([resent, blocked], loss_s=100)
+    assert [parts["returned_attempts"] for parts, _ in summary["longest_outages"]] == [86, 0]
+    assert summary["outages_with_returned_attempts_over_limit"] == 1
 
 
 def test_proxy_passes_only_the_relay_path_to_the_relays():
