@@ -45,3 +45,20 @@ def test_engine_waits_for_the_takeover_of_its_shard_unless_that_was_removed(
         attachments.tick(SLOT_MAP, True, 0.0)
         tick += 1
     assert tick - 1 == expected_tick
+
+
+def test_engine_joins_another_cell_only_after_its_own_shard_could_follow():
+    def create_group(shard):
+        return SimpleNamespace(
+            cell=shard[0], shard=shard[1], engines={0: None}, dispatches={}, is_available=False
+        )
+
+    attachments = Attachments("host", 0, create_group)
+    hosted = Mock(assigned_groups=[attachments.get_group((0, 0))])
+    attachments.engines[0], hosted.engine.spec.engine = hosted, 0
+    attachments.get_group((1, 0)).is_available = True
+    counts = []
+    for _ in range(6):
+        attachments.tick(SLOT_MAP, False, 0.0)
+        counts.append(hosted.assign_group.call_count)
+    assert counts == [0, 0, 0, 0, 0, 1]
