@@ -80,7 +80,7 @@ def test_lost_shard_is_freed_without_an_automatic_collection(monkeypatch):
             build_config(), "scheduler", InterruptedStore(database), create_policy
         )
         task = asyncio.create_task(
-            garbage_collection.collect_discarded_objects(lambda: server.dropped_shard_count)
+            garbage_collection.run_collections(lambda: server.dropped_shard_count)
         )
         for epoch in range(2):
             server.add_shard(0, database.acquire_shard(0, epoch, 1))

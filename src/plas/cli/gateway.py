@@ -16,6 +16,7 @@ import uvloop
 from plas.cli.node_config import load_node_config
 from plas.gateway.server import build_gateway, listen, serve
 from plas.runtime.config import ClusterConfig
+from plas.runtime.garbage_collection import run_collections
 from plas.runtime.reload import start_reloading
 from plas.runtime.supervision import report_loop_error
 from plas.runtime.tuning import tune_interpreter
@@ -63,7 +64,7 @@ async def _run_gateway(config: ClusterConfig, arguments: argparse.Namespace) -> 
     logger.info("listening on %s", ", ".join(addresses))
     tune_interpreter()
     asyncio.get_running_loop().set_exception_handler(report_loop_error)
-    await serve(gateway, drain_requested, gateway.monitors)
+    await serve(gateway, drain_requested, [*gateway.monitors, run_collections])
 
 
 def _build_listener_id(addresses: list[str], ports: list[int]) -> str:

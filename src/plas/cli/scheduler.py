@@ -14,9 +14,7 @@ from plas.deploy.policies import create_policy
 from plas.protocol import rpc
 from plas.protocol.wire import ToScheduler
 from plas.runtime.config import ClusterConfig, ConfigError
-from plas.runtime.garbage_collection import (
-    collect_discarded_objects,
-)
+from plas.runtime.garbage_collection import run_collections
 from plas.runtime.ports import join_address
 from plas.runtime.reload import start_reloading
 from plas.runtime.security import build_credentials, check_listen_address, is_wildcard
@@ -162,7 +160,7 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
             server.traces.run,
             LogPurger(store, server.shards, server.slot_maps).run,
             position_file.run_updates,
-            lambda: collect_discarded_objects(lambda: server.dropped_shard_count),
+            lambda: run_collections(lambda: server.dropped_shard_count),
         )
         fatal_types = ConfigError, StorePermanentError
         tasks += (asyncio.create_task(supervise_task(job, fatal_types=fatal_types)) for job in jobs)

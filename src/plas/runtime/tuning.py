@@ -2,18 +2,14 @@
 
 import msgspec
 
-from plas.runtime.garbage_collection import (
-    COLLECTED_GROWTH_COUNT,
-    configure_garbage_collector,
-    retain_free_heap,
-)
+from plas.runtime.garbage_collection import configure_garbage_collector, retain_free_heap
 from plas.runtime.huge_pages import start_heap_collapse
 
 
-def tune_interpreter(collected_growth_count: int = COLLECTED_GROWTH_COUNT) -> None:
+def tune_interpreter() -> None:
     """Call this once the process has started up."""
     specialize_field_stores()
-    configure_garbage_collector(collected_growth_count)
+    configure_garbage_collector()
     retain_free_heap()
     start_heap_collapse()
 

@@ -8,10 +8,8 @@ from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any
 
 from plas.protocol.failures import record_failure
+from plas.runtime.garbage_collection import run_collections
 from plas.runtime.tuning import tune_interpreter
-
-COLLECTED_GROWTH_COUNT = 400_000
-"""A busy host's streams have 200,000 objects, for which each collection would pause it by 0.1 s."""
 
 logger = logging.getLogger(__name__)
 
@@ -48,9 +46,10 @@ async def run_until_stopped(
     loop.add_signal_handler(signal.SIGTERM, terminated.set)
     loop.add_signal_handler(signal.SIGINT, interrupted.set)
     loop.set_exception_handler(handle_exception)
-    tune_interpreter(COLLECTED_GROWTH_COUNT)
+    tune_interpreter()
     futures: list[asyncio.Future[Any]] = [
         *map(asyncio.create_task, (*services, drain_on_request(), interrupted.wait())),
+        asyncio.create_task(run_collections()),
         callback_failure,
     ]
     done, pending = await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
