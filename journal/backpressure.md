@@ -13,6 +13,7 @@ No node stops reading a connection because its own output is behind, so no two n
 |---|---|---|
 | Any connection | Frames of about 64 KiB or one message. 4 MiB encoded and 10 ms of handlers per iteration | Messages, unencoded, so waiters of one result share it |
 | Server to host | 6 responses above 256 KiB at once, decoded in slices of 5 ms. None for a shard that is behind while 128 MiB of results wait | The rest of the body, in the server. Tenants and servers [take turns](bugs/large-responses-wait-in-one-queue.md) |
+| Host to scheduler | Behind 4 MiB, previews [omit log probabilities](bugs/host-previews-fill-slow-link.md) | The values, in the result |
 | Scheduler to gateway | Reads of 64 KiB or more start while the connection has under 4 MiB of backlog, 8 MiB at a time | The request. Tenants, then programs, take turns |
 | The same, new results | Behind 64 MiB, the gateway is told to fetch the result from the store. Behind 64 MiB of other output, previews are omitted | The result, in the store |
 | Gateway to client | A result of 256 KiB or more is rendered while half of `gateway.unsent_bytes` is free, or once its tenant's previous one is read | 128 MiB of compressed results, half for one tenant. Others are dropped, and fetched again in turn |

@@ -12,7 +12,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from plas.engine.adapter import token_collector
-from plas.engine.adapter.chunks import Choice, Chunk
+from plas.engine.adapter.chunks import Choice, Chunk, Delta
 from plas.engine.adapter.token_collector import TokenCollector
 from plas.engine.host import response_gate
 from plas.engine.host.response_gate import (
@@ -21,9 +21,12 @@ from plas.engine.host.response_gate import (
     Permit,
     ResponseGate,
 )
-from plas.protocol.engines import LOGPROBS_CHANNEL
+from plas.engine.host.server import EngineHost
+from plas.protocol.engines import LOGPROBS_CHANNEL, TEXT_CHANNEL, Finished, Progress
+from plas.protocol.sampling import Sampling
 from plas.protocol.token_data import decode_token_data
 from tests.engine.test_connection import build_response, connect_client
+from tests.engine.test_report_budgets import Owner
 from tests.http.background import TIMEOUT_S
 
 CONTENT = "x" * (2 << 20)
@@ -159,3 +162,32 @@ def test_collector_returns_its_entries_from_any_offset(token_lists, offset):
         stored_entries = decode_token_data(collector.encode_result()).logprobs
         assert json.loads(collector.encode_values(LOGPROBS_CHANNEL, offset)) == entries[offset:]
     assert [json.loads(bytes(entry)) for entry in stored_entries] == entries
+
+
+@pytest.mark.parametrize("is_congested", [False, True])
+def test_stream_omits_log_probabilities_on_a_congested_connection(is_congested):
+    owner = Owner()
+    owner.start_call(0, 1, sampling=Sampling(1000, returns_token_data=True))
+    owner.group.report_streams(0.1)
+    assert owner.take_streamed_ids() == [0]
+    output = owner.harness.engine.requests.by_attempt[0].attempt.output
+    output.tokens.add_chunk(build_chunk([{"token": "y"}]), False)
+    owner.harness.send_delta(0, Delta("y"))
+    owner.group.report_streams(0.2, is_congested)
+    [progress] = owner.take_reports(Progress)
+    channels = [TEXT_CHANNEL] if is_congested else [LOGPROBS_CHANNEL, TEXT_CHANNEL]
+    assert [delta.channel for delta in progress.deltas] == channels
+    owner.complete_call(0)
+    [result] = owner.take_reports(Finished)
+    assert list(map(bytes, decode_token_data(result.token_data).logprobs)) == [b'{"token":"y"}']
+
+
+def test_host_states_the_size_of_deltas_that_wait_for_its_connection():
+    host, connection = Mock(_ledger=None), Mock(is_write_paused=True)
+    host._links.get_connection.return_value = connection
+    owner = Owner()
+    owner.start_call(0, len(CONTENT))
+    owner.group.report_streams(0.1)
+    owner.group.flush(0.1)
+    EngineHost._send(host, (0, 0), owner.frames[-1])
+    connection.send.assert_called_once_with(owner.frames[-1], len(CONTENT))

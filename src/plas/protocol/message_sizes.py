@@ -1,8 +1,8 @@
 """Approximate encoded sizes of the messages that can be large, without encoding them."""
 
 from plas.protocol.calls import Call, CallState, Prompt, Results, TextDelta, TextDeltas
-from plas.protocol.engines import Dispatch
-from plas.protocol.frames import CommandFrame
+from plas.protocol.engines import Dispatch, Progress
+from plas.protocol.frames import CommandFrame, ReportFrame
 from plas.protocol.moves import ProgramPage
 
 MIN_BULK_BYTES = 64 << 10
@@ -13,6 +13,13 @@ RESULT_OVERHEAD_BYTES = 256
 def measure_result(result: Call) -> int:
     output_bytes = len(result.text) + len(result.tool_calls) + len(result.reasoning)
     return RESULT_OVERHEAD_BYTES + output_bytes + len(result.response_id) + len(result.token_data)
+
+
+def measure_deltas(message: object) -> int:
+    """Return the size of a host's streamed output. Its results have their own flow control."""
+    reports = message.reports if type(message) is ReportFrame else ()
+    delta_lists = (report.deltas or () for report in reports if type(report) is Progress)
+    return sum(len(delta.text) for deltas in delta_lists for delta in deltas)
 
 
 def measure_output(message: object) -> int:

@@ -304,9 +304,11 @@ class EngineGroup:
             heapq.heappush(self._events, (engine.next_event_at, index))
 
     def report_streams(self, now: float, is_congested: bool = False) -> None:
-        """Report the new output of streaming attempts. Repeats wait for a congested connection."""
-        if not is_congested:
-            self._repeats.start_interval()
+        """Report the new output of streaming attempts.
+
+        On a congested connection, repeats wait and log probabilities are omitted.
+        """
+        self._repeats.start_interval(is_congested)
         self._repeat_streams(now)
         if indexes := self.engines.keys() & self._streaming_engines.values():
             self._report_progress(sorted(indexes), now, 0.0, streaming_only=True)

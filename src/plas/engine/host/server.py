@@ -26,6 +26,7 @@ from plas.engine.interface import Engine, ShareableEngine, SuspectableEngine
 from plas.protocol.calls import AnyReply, GetPrompt, Prompt
 from plas.protocol.engines import Dispatch, PromptCounted
 from plas.protocol.frames import CommandFrame, Hello, ReportFrame
+from plas.protocol.message_sizes import measure_deltas
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import ShardAddress
 from plas.protocol.wire import HostSummary, ServerAssignment, ServerClaim
@@ -347,7 +348,7 @@ class EngineHost:
             group = self._attachments.groups[shard]
             self._ledger.record_reports(group, message.reports, message.sent_at)
         if (connection := self._links.get_connection(shard)) is not None:
-            connection.send(message)
+            connection.send(message, measure_deltas(message) if connection.is_write_paused else 0)
 
     def _send_summary(self) -> None:
         engine_count = 0 if self.is_draining else self._engine_count
