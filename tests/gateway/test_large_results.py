@@ -92,6 +92,16 @@ def test_waiting_result_does_not_close_a_client_that_is_still_reading(scripted, 
     assert all(read_content(request) == TEXT for request, _ in started_calls)
 
 
+def test_result_of_another_tenant_waits_if_it_would_exceed_the_limit(scripted, monkeypatch):
+    monkeypatch.setattr(large_results, "MAX_BLOCKED_S", 0.0)
+    [(slow_request, _)], requests = start_calls(scripted, 1), []
+    for tenant, text in (("second", TEXT), ("third", "y" * large_results.MIN_RENDERED_BYTES)):
+        requests.append(scripted.send("POST", PATH, BODY, {"X-Tenant-Id": tenant}))
+        scripted.owner.send_call(scripted.owner.receive(calls.Submit), text=text)
+    assert read_content(requests[1]) == text
+    assert read_content(slow_request) == read_content(requests[0]) == TEXT
+
+
 def test_repeat_does_not_time_out_while_its_shard_sends_large_results(start_scripted):
     scripted = start_scripted(gateway=GatewaySettings(outcome_timeout_s=1000.0))
     request, submit = scripted.send("POST", PATH, BODY), scripted.owner.receive(calls.Submit)

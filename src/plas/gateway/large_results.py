@@ -32,8 +32,8 @@ POLL_INTERVAL_S = 0.01
 MAX_BLOCKED_S, MAX_FULL_S = 2.0, 60.0
 MAX_SLOW_SHARE = 0.75
 """Above `CONGESTED_SHARE` of `gateway.unsent_bytes`, a result waits until its tenant's previous one
-is read, but at most `MAX_BLOCKED_S`. Beyond this share it waits up to `MAX_FULL_S`, because the
-limit would close clients that are reading."""
+is read, but at most `MAX_BLOCKED_S`. Beyond this share, and beyond the limit, only one is rendered
+per `MAX_FULL_S`, because the limit closes clients that are reading."""
 
 ResultReply = CallState | Results
 
@@ -45,7 +45,8 @@ class _Backlog:
         self.held: FairQueue[_Entry] = FairQueue()
         self.dropped: FairQueue[_Entry] = FairQueue()
         self.held_bytes = 0
-        self.rendered_at = -math.inf
+        self.rendered_at = time.monotonic()
+        """Of its last result, or when its first one has arrived."""
         self.is_client_behind: Callable[[], bool] = bool
         """Returns whether the connection of the last rendered result has unread output."""
 
@@ -91,7 +92,8 @@ class LargeResults:
         self._backlogs: OrderedDict[str, _Backlog] = OrderedDict()
         """By tenant, in the order of their turns."""
         self._held_bytes = 0
-        self._rendered_at = -math.inf
+        self._forced_at = -math.inf
+        """When a result was last rendered after `MAX_FULL_S`."""
         self._task: asyncio.Task[None] | None = None
 
     def add_reply(self, operation: Operation, reply: ResultReply) -> bool:
@@ -155,7 +157,7 @@ class LargeResults:
                 started_at = time.perf_counter()
                 self._deliver_reply(entry.operation, entry.reply)
                 busy_s += time.perf_counter() - started_at
-                self._rendered_at = entry.backlog.rendered_at = time.monotonic()
+                entry.backlog.rendered_at = time.monotonic()
         return busy_s
 
     def _take_next_entry(self) -> _Entry | None:
@@ -163,21 +165,25 @@ class LargeResults:
             while backlog.held:
                 if (entry := backlog.held.take_item()).reply is None:
                     continue
-                if self._can_render_reply(backlog, entry.reply):
+                if self._try_take_turn(backlog, entry.reply):
                     self._backlogs.move_to_end(tenant)
                     return entry
                 backlog.held.add_first_item("", entry.get_program_id(), entry)
                 break
         return None
 
-    def _can_render_reply(self, backlog: _Backlog, reply: ResultReply) -> bool:
+    def _try_take_turn(self, backlog: _Backlog, reply: ResultReply) -> bool:
+        """Return whether `reply` is rendered now."""
         if self.compute_unsent_share(0) <= CONGESTED_SHARE:
             return True
         share, now = self.compute_unsent_share(_measure_response(reply)), time.monotonic()
-        if backlog.is_client_behind():
-            timeout_s = MAX_BLOCKED_S if share <= MAX_SLOW_SHARE else MAX_FULL_S
-            return now - backlog.rendered_at >= timeout_s
-        return share <= 1.0 or now - self._rendered_at >= MAX_BLOCKED_S
+        is_behind = backlog.is_client_behind()
+        if share <= (MAX_SLOW_SHARE if is_behind else 1.0):
+            return not is_behind or now - backlog.rendered_at >= MAX_BLOCKED_S
+        if now - max(backlog.rendered_at, self._forced_at) < MAX_FULL_S:
+            return False
+        self._forced_at = now
+        return True
 
     def _fetch_dropped_results(self) -> None:
         """Also forget the tenants that have neither a waiting nor an unread result."""
