@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from functools import partial
 
 import msgspec
 import pytest
@@ -198,3 +199,40 @@ def test_many_reports_take_consecutive_frames(monkeypatch):
     assert max(len(frame.reports) for frame in owner.frames) == 2
     assert [frame.number for frame in owner.frames] == list(range(len(owner.frames)))
     assert len(owner.take_reports(Finished)) == 5
+
+
+@pytest.mark.parametrize("has_lease", [True, False])
+def test_results_of_many_groups_share_the_memory_limit(monkeypatch, has_lease):
+    monkeypatch.setattr(result_spool, "MAX_RESIDENT_BYTES", 2 * WINDOW_BYTES)
+    monkeypatch.setattr(result_spool, "MAX_RESTORED_BYTES", 1)
+    owners = [Owner() for _ in range(6)]
+    groups = [owner.group for owner in owners]
+    spool = result_spool.ResultSpool(lambda: groups, lambda: None)
+
+    def is_within_limit():
+        held_bytes = sum(group.result_window.held_bytes for group in groups)
+        return held_bytes <= result_spool.MAX_RESIDENT_BYTES
+
+    def acknowledge_results(owner):
+        for result in owner.take_reports(Finished):
+            assert len(result.text) == WINDOW_BYTES
+            owner.send_commands(Acknowledge(0, result.attempt_id))
+        spool.check_groups()
+        return not owner.group.dispatches
+
+    async def run_outage():
+        task = asyncio.create_task(spool.run())
+        spool.check_groups()
+        await wait_until(is_within_limit)
+        for owner in reversed(owners):  # Each ends while the other shards accept nothing.
+            owner.attach()
+            await wait_until(partial(acknowledge_results, owner))
+        assert task.cancel()
+
+    for owner in owners:
+        for attempt_id in range(5):
+            owner.start_call(attempt_id, WINDOW_BYTES, is_streaming=False)
+            owner.complete_call(attempt_id)
+        owner.group.is_suspended = not has_lease
+        owner.take_reports(Finished)
+    asyncio.run(run_outage())

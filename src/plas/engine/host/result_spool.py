@@ -15,6 +15,8 @@ from plas.protocol.engines import Finished
 MAX_RESIDENT_BYTES = 64 << 20
 RESTORED_COUNT = 4
 """Per group, this many results return from their files ahead of the acknowledgements."""
+MAX_RESTORED_BYTES = 32 << 20
+"""Once those of all groups that wait have this size, a result returns only to be sent at once."""
 RETRY_INTERVAL_S = 10.0
 
 logger = logging.getLogger(__name__)
@@ -73,7 +75,9 @@ class ResultSpool:
         if held_bytes <= MAX_RESIDENT_BYTES or now < self._next_write_at:
             return
         for group in sorted(groups, key=lambda group: -group.result_window.held_bytes):
-            if result := group.take_held_result(self._restored_ids.get(group, ())):
+            restored_ids = self._restored_ids.setdefault(group, set())
+            if result := group.take_held_result(() if group.is_suspended else restored_ids):
+                restored_ids.discard(result.attempt_id)
                 break
         else:
             return
@@ -88,12 +92,11 @@ class ResultSpool:
             self._has_work.set()
 
     async def _restore_result(self, group: EngineGroup) -> None:
-        restored_ids = self._restored_ids.setdefault(group, set())
+        restored_ids, files = self._restored_ids[group], self._files[group]
         restored_ids.intersection_update(group.results)
-        if len(restored_ids) >= RESTORED_COUNT:
+        if (attempt_id := next(iter(files))) in group.results and not self._can_restore(group):
             return
-        files = self._files[group]
-        file = files.pop(attempt_id := next(iter(files)))
+        file = files.pop(attempt_id)
         try:
             result = await asyncio.to_thread(_read_result, file)
         except OSError as error:
@@ -106,6 +109,15 @@ class ResultSpool:
         if not files:
             del self._files[group]
         self._has_work.set()
+
+    def _can_restore(self, group: EngineGroup) -> bool:
+        if group.is_suspended or len(self._restored_ids[group]) >= RESTORED_COUNT:
+            return False
+        restored_bytes = sum(
+            item.result_window.measure_held_large(attempt_ids)
+            for item, attempt_ids in self._restored_ids.items()
+        )
+        return restored_bytes < MAX_RESTORED_BYTES or not group.result_window.has_large()
 
     def _return_result(self, group: EngineGroup, result: Finished) -> None:
         group.return_taken_result(result)

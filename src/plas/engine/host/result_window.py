@@ -1,7 +1,7 @@
 """Flow control for results: while a shard's store is behind, they wait on their engine host."""
 
 from collections import OrderedDict
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterable, Iterator
 
 from plas.protocol.engines import Finished
 
@@ -60,6 +60,13 @@ class ResultWindow:
                     break
                 self.held_bytes -= size_bytes
                 yield window.held_results.popitem(last=False)[1]
+
+    def has_large(self) -> bool:
+        return bool(self._large.sent_bytes or self._large.held_results)
+
+    def measure_held_large(self, attempt_ids: Iterable[int]) -> int:
+        results = filter(None, map(self._large.held_results.get, attempt_ids))
+        return sum(map(measure_finished, results))
 
     def find_last_large(self, excluded_ids: Container[int]) -> Finished | None:
         results = reversed(self._large.held_results.values())
