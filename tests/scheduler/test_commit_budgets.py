@@ -59,3 +59,35 @@ def test_page_of_a_moving_program_states_its_size_to_its_connection():
     value = bytes(VALUE_BYTES)
     page = ProgramPage(0, 0, "stored", 2, {1: value, 2: None}, [value, None], value)
     assert measure_output(page) == pytest.approx(len(msgspec.msgpack.encode(page)), rel=0.01)
+
+
+def submit_large_parameters(harness):
+    for index in range(20):
+        fields = "c", 1, pack_segment(index, 100), b"c", Sampling(64, options=bytes(VALUE_BYTES))
+        request = calls.Submit(1000 + index, 0, "t", f"p{index}", *fields)
+        harness.shard.handle_request(GATEWAY_PEER, request, harness.now)
+    harness.commit()
+
+
+def test_waiting_parameters_are_committed_in_pieces(harness):
+    batches = harness.record_batches()
+    submit_large_parameters(harness)
+    assert sum(batch.measure_bytes() for batch in batches) >= 20 * VALUE_BYTES
+    assert max(batch.measure_bytes() for batch in batches) <= 2 * MAX_BATCH_BYTES
+
+
+@pytest.mark.parametrize("offset_s", [-1000, 1000])
+def test_takeover_with_another_clock_does_not_log_all_parameters_at_once(harness, offset_s):
+    submit_large_parameters(harness)
+    batches = harness.record_batches()
+    for _ in range(2):
+        harness.now += offset_s
+        harness.fail_over()
+        harness.commit()
+    harness.fail_over()
+    assert max(batch.measure_bytes() for batch in batches) <= 2 * MAX_BATCH_BYTES
+    programs = harness.shard.programs.live.values()
+    assert len(programs) == 20
+    for call in (program.open_calls["c"] for program in programs):
+        assert call.record.sampling.options == bytes(VALUE_BYTES)
+        assert call.wait_started_at == pytest.approx(harness.now)

@@ -40,6 +40,8 @@ MAX_EVICTED_BYTES = 8 << 20
 EVICTION_OVERHEAD_BYTES = 4096
 PROMPT_OVERHEAD_BYTES = 1024
 USAGE_RECORD_BYTES = 64
+MAX_RELOGGED_CALL_BYTES = 512
+"""A new owner's first entry of a program repeats the calls with parameters and text up to this."""
 CHECKPOINT_DELAY_S = 1.0
 """Wall seconds before a first attempt's output is logged. Most of it would be repeated by the
 result at once, and it is needed only if the owner and the engine's host fail together."""
@@ -352,6 +354,17 @@ def _build_change_entry(
             updates.append(msgspec.structs.replace(state, new_text=new_text))
     call_updates = None if len(new_calls) == len(program.open_calls) else updates
     return Entry(program.key, _build_record(program, new_calls), False, summaries, call_updates)
+
+
+def mark_replayed_calls(program: Program) -> None:
+    """Let the next entry of `program` hold only an update of each of its large calls.
+
+    A takeover can change all programs in one commit. An update has no `admitted_at`, so a shift of
+    that time, which only a result's `timing` shows, is logged with the program's next snapshot.
+    """
+    for call in program.open_calls.values():
+        if call.parameter_bytes + len(call.record.text) > MAX_RELOGGED_CALL_BYTES:
+            _mark_logged(call).wait_started_at = -math.inf  # This forces the update.
 
 
 def _mark_logged(call: OpenCall) -> CallUpdate:

@@ -82,6 +82,8 @@ class Transaction(msgspec.Struct):
     """The programs whose first call is in this transaction."""
     prompts: list[bytes] = []
     prompt_bytes: int = 0
+    parameter_bytes: int = 0
+    """Those of the admitted calls."""
     results: list[tuple[int, Call]] = []
     result_bytes: int = 0
     summaries: dict[str, list[bytes]] = {}
@@ -111,7 +113,7 @@ class Transaction(msgspec.Struct):
         return not (self.programs or self.replies or self.commands or self.usage)
 
     def is_full(self) -> bool:
-        entry_bytes = ENTRY_BYTES * len(self.programs)
+        entry_bytes = ENTRY_BYTES * len(self.programs) + self.parameter_bytes
         return self.prompt_bytes + self.result_bytes + entry_bytes >= MAX_TRANSACTION_BYTES
 
     def changes_program(self, key: str) -> bool:
@@ -220,6 +222,7 @@ class CommitQueue:
         """Set `record.prompt_location` to where the commit stores `content`."""
         transaction = self.transaction
         record.prompt_location = self.store_prompt(content)
+        transaction.parameter_bytes += record.measure_parameters()
         program.logged_prompts += PACKED_LOCATION.pack(*record.prompt_location)
         transaction.programs[program.key] = program
         if record.index == 1:
