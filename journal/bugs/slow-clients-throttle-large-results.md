@@ -8,11 +8,11 @@ Of 30 clients that shared a link of 3 MB/s, 9 were closed while they were readin
 **Cause.** Above half of `gateway.unsent_bytes`, a gateway rendered one large result every 2 s. That was too slow for clients that read at
 once, and too fast for a slow link, whose unread responses then reached the limit.
 
-**Fix.** Each tenant has its own queue, and at most half of the held bytes. Above half of the limit, its next result is rendered once the
+**Fix.** Each tenant has its own queues, for results up to and above 2 MiB, each with at most half of the held bytes. Above half of the limit, its next result is rendered once the
 previous one has been read. The timeout of 2 s applies only up to three quarters of the limit, and 60 s beyond, as for any result that
 would exceed the limit. The 20 results take 0.4 s, and none of the 30 clients is closed.
 
-**Cost.** Once a tenant's own slow clients fill three quarters of the limit, each further one delays its other large results by up to 60 s.
+**Cost.** Once a tenant's own slow clients fill three quarters of the limit, each further one delays its other results of that size class by up to 60 s.
 After minutes of that, other tenants' results that do not fit the rest can wait as long.
 Without API keys or `X-Tenant-Id`, all clients are one tenant.
 

@@ -75,6 +75,7 @@ def test_result_beyond_the_budget_is_fetched_again_by_its_id(scripted, monkeypat
 
 def test_slow_clients_of_a_tenant_do_not_delay_the_results_of_another(scripted, monkeypatch):
     monkeypatch.setattr(large_results, "MAX_HELD_BYTES", 2 * len(TEXT))
+    monkeypatch.setattr(large_results, "MAX_MEDIUM_BYTES", 0)
     started_calls, text = start_calls(scripted, 4), "y" * large_results.MIN_RENDERED_BYTES
     for _ in range(3):
         request = scripted.send("POST", PATH, BODY, {"X-Tenant-Id": "other"})
@@ -100,6 +101,14 @@ def test_result_of_another_tenant_waits_if_it_would_exceed_the_limit(scripted, m
         scripted.owner.send_call(scripted.owner.receive(calls.Submit), text=text)
     assert read_content(requests[1]) == text
     assert read_content(slow_request) == read_content(requests[0]) == TEXT
+
+
+def test_medium_result_passes_the_larger_ones_of_its_tenant(scripted):
+    started_calls, text = start_calls(scripted, 2), "y" * large_results.MIN_RENDERED_BYTES
+    request = scripted.send("POST", PATH, BODY)
+    scripted.owner.send_call(scripted.owner.receive(calls.Submit), text=text)
+    assert read_content(request) == text
+    assert all(read_content(request) == TEXT for request, _ in started_calls)
 
 
 def test_repeat_does_not_time_out_while_its_shard_sends_large_results(start_scripted):

@@ -22,6 +22,8 @@ from plas.protocol.message_sizes import measure_output
 from plas.runtime.supervision import start_background_task
 
 MIN_RENDERED_BYTES = 256 << 10
+MAX_MEDIUM_BYTES = 2 << 20
+"""Such results have their own queue, so that they do not wait for the readers of larger ones."""
 MAX_HELD_BYTES = 128 << 20
 MAX_INLINE_BYTES = 2 << 20
 """Larger token data is decompressed in a thread."""
@@ -39,7 +41,7 @@ ResultReply = CallState | Results
 
 
 class _Backlog:
-    """The large results of one tenant. Both queues can have entries that were discarded."""
+    """A tenant's results of one size class. Both queues can have entries that were discarded."""
 
     def __init__(self) -> None:
         self.held: FairQueue[_Entry] = FairQueue()
@@ -89,8 +91,8 @@ class LargeResults:
         self.entries: dict[Operation, _Entry] = {}
         self._deliver_reply = deliver_reply
         self._fetch_again = fetch_again
-        self._backlogs: OrderedDict[str, _Backlog] = OrderedDict()
-        """By tenant, in the order of their turns."""
+        self._backlogs: OrderedDict[tuple[str, bool], _Backlog] = OrderedDict()
+        """By tenant and size class, in the order of their turns."""
         self._held_bytes = 0
         self._forced_at = -math.inf
         """When a result was last rendered after `MAX_FULL_S`."""
@@ -99,7 +101,8 @@ class LargeResults:
     def add_reply(self, operation: Operation, reply: ResultReply) -> bool:
         """Return false if `reply` is dropped, so that `fetch_again` will follow."""
         tenant, previous = getattr(operation.request, "tenant", ""), self.entries.get(operation)
-        backlog = self._backlogs.setdefault(tenant, _Backlog())
+        key = tenant, _measure_response(reply) > MAX_MEDIUM_BYTES
+        backlog = self._backlogs.setdefault(key, _Backlog())
         is_held = bool(previous and previous.is_counted) or (
             not backlog.dropped and self._can_hold_result(backlog)
         )
@@ -161,12 +164,12 @@ class LargeResults:
         return busy_s
 
     def _take_next_entry(self) -> _Entry | None:
-        for tenant, backlog in self._backlogs.items():
+        for key, backlog in self._backlogs.items():
             while backlog.held:
                 if (entry := backlog.held.take_item()).reply is None:
                     continue
                 if self._try_take_turn(backlog, entry.reply):
-                    self._backlogs.move_to_end(tenant)
+                    self._backlogs.move_to_end(key)
                     return entry
                 backlog.held.add_first_item("", entry.get_program_id(), entry)
                 break
@@ -187,10 +190,10 @@ class LargeResults:
 
     def _fetch_dropped_results(self) -> None:
         """Also forget the tenants that have neither a waiting nor an unread result."""
-        for tenant, backlog in list(self._backlogs.items()):
+        for key, backlog in list(self._backlogs.items()):
             while backlog.dropped and self._can_hold_result(backlog):
                 if self.entries.get((entry := backlog.dropped.take_item()).operation) is entry:
                     self._count_entry(entry)
                     self._fetch_again(entry.operation)
             if not (backlog.held_bytes or backlog.dropped or backlog.is_client_behind()):
-                del self._backlogs[tenant]
+                del self._backlogs[key]
