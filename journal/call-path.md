@@ -36,7 +36,17 @@ took 110 ms per commit, and there any further query lengthens every path.
 
 ## Result
 
-The path of a turn's first call in ms, p50 and p99, beside 0.5.0. **The targets, ratios of 0.25 and 0.35, were missed.** The ratios follow the load on the 32 cores, and the final code had no run on a quiet machine.
+The path of a turn's first call in ms, p50 and p99, beside 0.5.0. **The targets, ratios of 0.25 and 0.35, were missed.**
+Commit db8f621c and 0.5.0 ran alternately on an otherwise idle virtual machine with 32 cores:
+
+| Run | First call, 0.5.0 | Now | Ratios | Follow-up, 0.5.0 | Now | Millicores of scheduler, gateway, hosts and store, 0.5.0 | Now |
+|---|---|---|---|---|---|---|---|
+| 1 | 85, 107 | 27, 42 | 0.32, 0.39 | 46, 67 | 38, 178 | 238, 232, 436, 583 | 314, 285, 525, 462 |
+| 2 | 89, 112 | 27, 40 | 0.30, 0.36 | 49, 74 | 39, 66 | 296, 273, 518, 651 | 318, 286, 529, 479 |
+| 3 | 92, 121 | 31, 48 | 0.34, 0.40 | 52, 76 | 42, 74 | 331, 297, 566, 717 | 353, 323, 594, 533 |
+
+That machine became slower from run to run: the same servers took 385 to 507 millicores. The follow-ups' p99 of 178 ms is unexplained.
+On a shared machine, with both versions at the same time, the ratios follow the load:
 
 | Load average | 0.5.0 | Now | Ratios |
 |---|---|---|---|
@@ -48,7 +58,7 @@ The path of a turn's first call in ms, p50 and p99, beside 0.5.0. **The targets,
 
 In the runs at 28 to 36, the fleet took 6 to 8% less CPU time than 0.5.0: 10 to 16% more in the scheduler, and 30% less in the store. That includes all other changes of 0.6.0.
 
-In the first row, a follow-up took 35 instead of 46 ms. The medians of the first call's steps there add up to 21 ms:
+At the load average of 14, a follow-up took 35 instead of 46 ms. The medians of the first call's steps there add up to 21 ms:
 
 | Step | ms |
 |---|---|
