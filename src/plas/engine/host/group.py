@@ -35,6 +35,7 @@ from plas.protocol.engines import (
     Stream,
 )
 from plas.protocol.frames import CommandFrame, Hello, PoolClaim, ReportFrame
+from plas.protocol.held_results import describe_held_result
 from plas.protocol.settings import DISCONNECTED_HOST_LEASE_S, HEARTBEAT_INTERVAL_S, HOST_LEASE_S
 
 # In wall seconds: how stale the owner's count of a call's output tokens can be.
@@ -426,7 +427,7 @@ class EngineGroup:
         for result in self.results.values():
             is_taken = result.attempt_id in self._taken_ids
             is_sent = not is_taken and window.offer_result(result, not self.is_suspended)
-            attempts.append(result if is_sent else _describe_held_result(result))
+            attempts.append(result if is_sent else describe_held_result(result))
         specs = [engine.spec for engine in self.engines.values()]
         frames.insert(0, [Snapshot(specs, sorted(self.draining), attempts), *self._shares.values()])
         frames[-1] += later_reports
@@ -494,14 +495,6 @@ class EngineGroup:
 
     def _end_without_engine(self, dispatch: Dispatch, outcome: Outcome, reason: str) -> None:
         self._add_result(build_empty_result(dispatch, outcome, reason))
-
-
-def _describe_held_result(result: Finished) -> Progress:
-    """For the owner, the attempt runs until its result arrives."""
-    work = result.service_us, result.prefill_tokens, result.decode_tokens
-    return Progress(
-        result.engine, result.attempt_id, *work, 0, "", cached_tokens=result.cached_tokens
-    )
 
 
 def build_empty_result(dispatch: Dispatch, outcome: Outcome, reason: str) -> Finished:

@@ -356,7 +356,10 @@ class SchedulerServer:
                 self.shards.values(), self.scheduler_addresses, self.wall_clock.get_time()
             )
 
+        delayed_peers = {self._peers.ids[item] for item in self._inbox.list_delayed_hosts()}
+
         def tick_shard(shard: Shard) -> None:
+            shard.hosts.delayed_peers = delayed_peers - self._peers.leaseless_hosts
             shard.waiters.silent_peers = self._peers.silent_peers
             shard.hosts.renews_leases = self.has_store()
             shard.hosts.hears_store = time.monotonic() - self.store_heartbeat_at < STORE_SILENCE_S

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 import msgspec
 
 from plas.protocol.calls import CountTokens, GetCall, ProgramRequest, Submit, Unsubscribe
+from plas.protocol.frames import ReportFrame
 from plas.protocol.rpc import Connection
 from plas.protocol.usage import GetUsage, GetUsageHistory
 from plas.protocol.wire import Ping, ToScheduler
@@ -70,6 +71,13 @@ class Inbox:
     def has_messages(self) -> bool:
         return bool(self._messages)
 
+    def list_delayed_hosts(self) -> list[Connection]:
+        """Return the connections whose frames wait for a round that takes several events."""
+        if not self._round:
+            return []
+        queues = (*self._round.items(), *self._messages.items())
+        return [key for key, messages in queues if ReportFrame in map(type, messages)]
+
     def add_request(self, connection: Connection, request: ProgramRequest | GetUsage) -> None:
         queued = QueuedRequest(connection, request, measure_request(request))
         self.request_bytes += queued.size_bytes
@@ -89,6 +97,10 @@ class Inbox:
             self._messages[connection] = deque([message])
         else:
             messages.append(message)
+
+    def return_message(self, connection: Connection, message: ToScheduler) -> None:
+        """Put the remainder of the last taken message first. The caller must stop taking."""
+        self._round.setdefault(connection, deque()).appendleft(message)
 
     def take_round(self) -> Iterator[tuple[Connection, ToScheduler]]:
         """Continue the round, or start the next one. The caller can stop at any message."""

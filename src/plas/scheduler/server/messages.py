@@ -245,7 +245,10 @@ class MessageHandler:
                 self._queries.add_query(connection, shard, message)
             else:
                 peer = self._peers.ids[connection]
-                scheduler.update_shard(shard, self._handle_shard_message, peer, message, now)
+                handle = self._handle_shard_message
+                if remainder := scheduler.update_shard(shard, handle, peer, message, now):
+                    self._inbox.return_message(connection, remainder)
+                    return
             if budget.is_spent():
                 return
 
@@ -266,18 +269,24 @@ class MessageHandler:
 
     def _handle_shard_message(
         self, shard: Shard, peer: int, message: ShardRequest | ReportFrame | Hello, now: float
-    ) -> None:
+    ) -> ReportFrame | None:
+        """Return the part of `message` that is left for the next event."""
         if peer in self._peers.leaseless_hosts and isinstance(message, (ReportFrame, Hello)):
-            return
+            return None
         if isinstance(message, ReportFrame):
-            shard.handle_frame(message, now)
-        elif isinstance(message, Hello):
+            frame, remainder = shard.hosts.split_frame(message)
+            shard.handle_frame(frame, now)
+            if remainder is not None:
+                shard.hosts.expect_remainder(remainder)
+            return remainder
+        if isinstance(message, Hello):
             shard.handle_hello(peer, message)
         elif isinstance(message, (Unsubscribe, SupplyPrompt, GetPrompt)):
             shard.handle_request(peer, message, now)
         else:
             assert not isinstance(message, (Request, GetStats, GetUsage))
             shard.handle_resize_request(peer, message, now)
+        return None
 
     def _handle_ping(self, connection: rpc.Connection, ping: Ping) -> None:
         self._peers.record_ping(connection, ping)

@@ -3,6 +3,7 @@
 from collections.abc import Container, Mapping
 
 import msgspec
+from msgspec.structs import replace
 
 from plas.protocol.engines import Dispatch, Finished, Grant, HostCommand
 from plas.protocol.frames import CommandFrame, Hello, PoolClaim, ReportFrame
@@ -14,6 +15,7 @@ from plas.protocol.settings import (
 )
 from plas.scheduler.state.commits import CommitQueue, Transaction
 from plas.scheduler.state.entities import Attempt, EngineHandle
+from plas.scheduler.state.report_steps import split_reports
 from plas.scheduler.state.streams import may_have_started_stream
 
 # Generations and attempt IDs hold the epoch above this many bits, so they rise across takeovers.
@@ -35,6 +37,8 @@ class HostLink(msgspec.Struct, eq=False):
     sent_count: int = 0
     received_count: int = 0
     """Above 0 once the snapshot of this generation has arrived."""
+    has_remainder: bool = False
+    """Whether a part of the last received frame is still to be handled."""
     is_reconciled: bool = False
     """Whether the commands that answer the snapshot have been sent. The lease waits for them."""
     last_sent_at: float | None = None
@@ -57,6 +61,8 @@ class HostLinks:
         """The driver clears this while the shard can have a successor, which retries the calls."""
         self.hears_store = True
         """The driver clears this while the store is silent, and so this owner can be cut off."""
+        self.delayed_peers: Container[int | None] = ()
+        """The driver sets those whose frames wait in its inbox, and which are thus not silent."""
         self.claims: dict[str, PoolClaim] = {}
         """The `CommandFrame.pools` of the next heartbeats."""
         self.recovery_version = 0
@@ -101,17 +107,32 @@ class HostLinks:
     def accept_frame(self, frame: ReportFrame) -> HostLink | None:
         """Return the frame's link if the frame is the next one of the current generation."""
         link = self._by_generation.get(frame.generation)
-        if link is None or link.peer is None or frame.number < link.received_count:
+        if link is None or link.peer is None or frame.number < _get_next_number(link):
             return None
         link.heartbeat_age_s = link.silence_s = 0.0
-        if frame.number > link.received_count:
+        if frame.number > _get_next_number(link):
             self._start_generation(link)
             return None
         if frame.number == 0:
             self._commits.transaction.commands.setdefault(link.generation, [])
-        link.received_count += 1
+        link.received_count, link.has_remainder = frame.number + 1, False
         link.last_sent_at = frame.sent_at
         return link
+
+    def split_frame(self, frame: ReportFrame) -> tuple[ReportFrame, ReportFrame | None]:
+        """Return the part for this event. After it, pass any remainder to `expect_remainder`."""
+        link = self._by_generation.get(frame.generation)
+        if link is None or link.peer is None or frame.number != _get_next_number(link):
+            return frame, None
+        reports, later_reports = split_reports(frame.reports, link.attempts)
+        if not later_reports:
+            return frame, None
+        return replace(frame, reports=reports), replace(frame, reports=later_reports)
+
+    def expect_remainder(self, remainder: ReportFrame) -> None:
+        """It must be the link's next frame. Otherwise it counts as lost."""
+        if (link := self._by_generation.get(remainder.generation)) is not None:
+            link.has_remainder = True
 
     def is_first_call(self, frame: ReportFrame, report: Finished) -> bool:
         """Return whether `report`, which is in `frame`, concerns the first call of a program."""
@@ -184,6 +205,8 @@ class HostLinks:
         # A late tick means that this process stalled, which says nothing about the host.
         elapsed_wall_s = min(elapsed_wall_s, 2 * HEARTBEAT_INTERVAL_S)
         for link in links:
+            if link.peer in self.delayed_peers and link.heartbeat_age_s <= link.timeout_s:
+                continue
             link.silence_s += elapsed_wall_s
             # Otherwise this owner can be the one that is cut off, alone or with its zone's hosts.
             is_connected = self.hears_store and (hears_any_host or _needs_settlement(link))
@@ -206,7 +229,7 @@ class HostLinks:
         self._by_generation.pop(link.generation, None)
         self._last_generation += 1
         link.generation = self._last_generation
-        link.received_count, link.is_reconciled = 0, False
+        link.received_count, link.has_remainder, link.is_reconciled = 0, False, False
         self._by_generation[link.generation] = link
         self._send_attachment(link)
 
@@ -234,6 +257,10 @@ class HostLinks:
             )
             link.sent_count += 1
             self._commits.add_frame(link.peer, frame, commit_number)
+
+
+def _get_next_number(link: HostLink) -> int:
+    return link.received_count - link.has_remainder
 
 
 def _split_commands(commands: list[HostCommand]) -> list[list[HostCommand]]:
