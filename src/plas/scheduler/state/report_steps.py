@@ -32,9 +32,9 @@ def _find_step_end(reports: Sequence[HostReport], attempts: Mapping[int, Attempt
     """A failure can reach every open call of a program, through the dependents of dependents."""
     dependent_count = 0
     for index, report in enumerate(reports):
-        if type(report) is Finished and (attempt := attempts.get(report.attempt_id)):
-            if attempt.call is not None and attempt.call.dependents:
-                dependent_count += len(attempt.program.open_calls)
-                if index and dependent_count > MAX_DEPENDENTS_PER_STEP:
-                    return index
+        attempt = attempts.get(report.attempt_id) if type(report) is Finished else None
+        if attempt is not None and attempt.call is not None and attempt.call.dependents:
+            dependent_count += len(attempt.program.open_calls)
+            if index and dependent_count > MAX_DEPENDENTS_PER_STEP:
+                return index
     return len(reports)
