@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter, defaultdict
 from contextlib import closing
 
+import msgspec
 import pytest
 
 from plas.deploy.policies import create_policy
@@ -117,6 +118,19 @@ def test_backlog_is_limited_until_the_store_returns(monkeypatch, store):
         )
 
     monkeypatch.setattr("plas.scheduler.server.messages.MAX_BACKLOG_BYTES", 100_000)
+    asyncio.run(submit_during_outage())
+
+
+def test_large_prompts_leave_part_of_the_backlog_to_small_ones(store):
+    async def submit_during_outage():
+        store.is_available = False
+        server, connection, _ = start_server(store)
+        content = bytes(8 << 20)
+        requests = [msgspec.structs.replace(build_submit(i), content=content) for i in range(20)]
+        server.receive_messages(connection, [*requests, build_submit(20)])
+        assert connection.error_codes[19] == "scheduler_overloaded"
+        assert 0 not in connection.error_codes and 20 not in connection.error_codes
+
     asyncio.run(submit_during_outage())
 
 

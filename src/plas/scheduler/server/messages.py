@@ -56,6 +56,9 @@ from plas.store.rollback import RollbackDetector
 MAX_BACKLOG_BYTES = 128 << 20
 RESERVED_BACKLOG_BYTES = 128 << 20
 """This is added for the requests that are no new work, such as resends of admitted calls."""
+MIN_LARGE_PROMPT_BYTES = 1 << 20
+LARGE_PROMPT_SHARE = 0.75
+"""Of `MAX_BACKLOG_BYTES`. One tenant's burst of large prompts could otherwise fill all of it."""
 MIN_PREVIEWS_PER_GATEWAY = 8
 """A frame costs as much as this many previews. Fewer wait for others until the next commit."""
 INTERNAL_ERROR_VERSION = 6
@@ -102,6 +105,9 @@ def _count_previews(message: ToScheduler) -> float:
 
 
 def _get_backlog_limit_bytes(request: ProgramRequest | GetUsage) -> float:
+    if type(request) is Submit:
+        is_large = len(request.content) >= MIN_LARGE_PROMPT_BYTES
+        return MAX_BACKLOG_BYTES * (LARGE_PROMPT_SHARE if is_large else 1)
     is_old_work = has_priority(request) or (type(request) is GetCall and request.wait)
     return MAX_BACKLOG_BYTES + (RESERVED_BACKLOG_BYTES if is_old_work else 0)
 
@@ -159,7 +165,7 @@ class MessageHandler:
                 connection.send(hint)
             elif (
                 size_bytes := inbox.request_bytes + self._pipeline.backlog_bytes
-            ) < MAX_BACKLOG_BYTES or size_bytes < _get_backlog_limit_bytes(message):
+            ) < _get_backlog_limit_bytes(message):
                 inbox.add_request(connection, message)
             elif message.shard in self._scheduler.shards:
                 text = f"scheduler {self._name} has {size_bytes} uncommitted bytes"
