@@ -9,6 +9,7 @@ from plas.protocol.message_sizes import measure_output
 from plas.protocol.moves import ProgramPage
 from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
+from plas.scheduler.state import commits
 from plas.scheduler.state.commits import MAX_TRANSACTION_BYTES
 from tests.scheduler.shard_harness import GATEWAY_PEER, build_finished
 
@@ -91,3 +92,16 @@ def test_takeover_with_another_clock_does_not_log_all_parameters_at_once(harness
     for call in (program.open_calls["c"] for program in programs):
         assert call.record.sampling.options == bytes(VALUE_BYTES)
         assert call.wait_started_at == pytest.approx(harness.now)
+
+
+def test_summaries_of_many_messages_are_committed_in_pieces(harness, monkeypatch):
+    monkeypatch.setattr(commits, "MAX_TRANSACTION_BYTES", 1 << 16)
+    segments = b"".join(pack_segment(index, 1) for index in range(2000))
+    for harness.program_id in map(str, range(20)):
+        harness.send(calls.Submit, "c", 1, segments, b"c", Sampling(64))
+    dispatches, batches = harness.host.take_commands(Dispatch), harness.record_batches()
+    for dispatch in dispatches:
+        harness.shard.handle_frame(harness.host.build_frame(build_finished(dispatch)), harness.now)
+    harness.commit()
+    assert sum(len(batch.results) for batch in batches) == 20
+    assert max(len(batch.results) for batch in batches) == 3

@@ -45,7 +45,7 @@ from plas.scheduler.log.compaction import LogLimits
 from plas.scheduler.log.purge import LogPurge
 from plas.scheduler.log.replay import Replay
 from plas.scheduler.log.retention_clock import RetentionClock
-from plas.scheduler.log.writer import LogWriter, mark_replayed_calls
+from plas.scheduler.log.writer import LogWriter
 from plas.scheduler.pools.pool import PoolContext, sum_counters
 from plas.scheduler.pools.registry import ModelPools
 from plas.scheduler.pools.sharing import EngineSharing
@@ -335,7 +335,8 @@ class Shard:
         now = self._ticked_at
         for key, snapshot in replay.snapshots.items():
             program = self._takeover.take_over_program(key, snapshot, replay.written_at, now)
-            mark_replayed_calls(program)
+            assert self._log is not None
+            self._log.mark_replayed_calls(program)
             if not (replay.shard and replay.shard.has_call_index):
                 id_hashes = map(hash_id, (*program.history, *program.open_calls))
                 self._commits.add_call_keys(key, build_migrated_keys(key, id_hashes))

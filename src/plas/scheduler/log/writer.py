@@ -40,8 +40,8 @@ MAX_EVICTED_BYTES = 8 << 20
 EVICTION_OVERHEAD_BYTES = 4096
 PROMPT_OVERHEAD_BYTES = 1024
 USAGE_RECORD_BYTES = 64
-MAX_RELOGGED_CALL_BYTES = 512
-"""A new owner's first entry of a program repeats the calls with parameters and text up to this."""
+MAX_RELOGGED_BYTES = 4 << 20
+"""A new owner's first entries repeat open calls with this much of parameters and text in all."""
 CHECKPOINT_DELAY_S = 1.0
 """Wall seconds before a first attempt's output is logged. Most of it would be repeated by the
 result at once, and it is needed only if the owner and the engine's host fail together."""
@@ -94,6 +94,7 @@ class LogWriter:
         """The programs that a replay would find."""
         self._usage = replay.usage
         self._shard_record = replay.shard
+        self._relogged_bytes = 0
         self._next_save_at = now + SAVE_INTERVAL_S
         self._save_policy_states = save_policy_states
         self._archived_prompts: list[PromptReference] = []
@@ -119,6 +120,17 @@ class LogWriter:
 
     def get_purge_number(self) -> int:
         return self._compaction.purge_number
+
+    def mark_replayed_calls(self, program: Program) -> None:
+        """Beyond `MAX_RELOGGED_BYTES`, let the next entry of `program` hold only call updates.
+
+        A takeover can change all programs in one commit. An update has no `admitted_at`, so a shift
+        of that time, which a result's `timing` shows, is logged with the program's next snapshot.
+        """
+        for call in program.open_calls.values():
+            self._relogged_bytes += call.parameter_bytes + len(call.record.text)
+            if self._relogged_bytes > MAX_RELOGGED_BYTES:
+                _mark_logged(call).wait_started_at = -math.inf  # This forces the update.
 
     def prepare_eviction(self, program: Program) -> bool:
         """Archive or drop the program's prompts. Return whether its row fits the next commit."""
@@ -354,17 +366,6 @@ def _build_change_entry(
             updates.append(msgspec.structs.replace(state, new_text=new_text))
     call_updates = None if len(new_calls) == len(program.open_calls) else updates
     return Entry(program.key, _build_record(program, new_calls), False, summaries, call_updates)
-
-
-def mark_replayed_calls(program: Program) -> None:
-    """Let the next entry of `program` hold only an update of each of its large calls.
-
-    A takeover can change all programs in one commit. An update has no `admitted_at`, so a shift of
-    that time, which only a result's `timing` shows, is logged with the program's next snapshot.
-    """
-    for call in program.open_calls.values():
-        if call.parameter_bytes + len(call.record.text) > MAX_RELOGGED_CALL_BYTES:
-            _mark_logged(call).wait_started_at = -math.inf  # This forces the update.
 
 
 def _mark_logged(call: OpenCall) -> CallUpdate:

@@ -83,7 +83,7 @@ class Transaction(msgspec.Struct):
     prompts: list[bytes] = []
     prompt_bytes: int = 0
     parameter_bytes: int = 0
-    """Those of the admitted calls."""
+    """Those of the admitted calls, and the summaries of `results`, which keep their segments."""
     results: list[tuple[int, Call]] = []
     result_bytes: int = 0
     summaries: dict[str, list[bytes]] = {}
@@ -234,6 +234,7 @@ class CommitQueue:
         summary.result_id = self.store_result(result)
         program.history[summary.call_id] = encoded_summary = encode_record(summary)
         program.history_bytes += len(encoded_summary)
+        transaction.parameter_bytes += len(encoded_summary)
         transaction.summaries.setdefault(program.key, []).append(encoded_summary)
         transaction.programs[program.key] = program
 
