@@ -214,3 +214,15 @@ def test_changed_retention_cancels_the_expiries(
     cancellations = record_calls(monkeypatch, "cancel_expiries")
     run_with_server(reload_config)
     assert len(cancellations) == expected_count
+
+
+def test_full_backlog_rejects_no_report_of_an_abandoned_call(run_with_server, monkeypatch):
+    def send_report(server, connection):
+        report = calls.AbandonCall(0, 0, "tenant", "p", "c", "c", b"body")
+        server.receive_messages(connection, [report])
+        server._handle_inbox(MAX_REQUESTS_PER_COMMIT)
+
+    monkeypatch.setattr(messages, "MAX_BACKLOG_BYTES", 0)
+    requests = record_calls(monkeypatch, "handle_request")
+    run_with_server(send_report)
+    assert len(requests) == 1

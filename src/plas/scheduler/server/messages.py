@@ -10,6 +10,7 @@ from plas.protocol import rpc
 from plas.protocol.balancing import LoadReport
 from plas.protocol.base import Reply
 from plas.protocol.calls import (
+    AbandonCall,
     Error,
     GetCall,
     GetPrompt,
@@ -108,7 +109,8 @@ def _get_backlog_limit_bytes(request: ProgramRequest | GetUsage) -> float:
     if type(request) is Submit:
         is_large = len(request.content) >= MIN_LARGE_PROMPT_BYTES
         return MAX_BACKLOG_BYTES * (LARGE_PROMPT_SHARE if is_large else 1)
-    is_old_work = has_priority(request) or (type(request) is GetCall and request.wait)
+    is_old_work = has_priority(request) or (type(request) is GetCall and bool(request.wait))
+    is_old_work |= type(request) is AbandonCall  # No gateway repeats it, and a retry needs it.
     return MAX_BACKLOG_BYTES + (RESERVED_BACKLOG_BYTES if is_old_work else 0)
 
 
