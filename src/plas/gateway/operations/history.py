@@ -38,6 +38,8 @@ from plas.runtime.timers import compute_aligned_delay_s
 SAMPLE_INTERVAL_S = 3
 MAX_SHIFT_S = 0.15
 """Samples move towards the same instant on all gateways, at which a shard builds one reply."""
+MIN_INTERVAL_S = SAMPLE_INTERVAL_S - MAX_SHIFT_S
+"""Only a step of the system clock gives two samples a smaller difference."""
 HISTORY_S = 1800
 MAX_EVENTS = 200
 MAX_UNWATCHED_SHARDS = 32
@@ -214,7 +216,7 @@ class FleetHistory:
                     counts -= Counter(previous.counters)
                 # A page's request can have got a report since the last sample.
                 counts["distinct_programs_rejected"] = rejected_count - previous_rejected_count
-                elapsed_s = max(SAMPLE_INTERVAL_S, now - answered_at) if stats else None
+                elapsed_s = max(MIN_INTERVAL_S, now - answered_at) if stats else None
                 increases.append(CounterIncrease(counts, elapsed_s))
         return increases
 
