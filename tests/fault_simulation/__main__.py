@@ -10,7 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from tests.fault_simulation.cluster import Cluster
-from tests.fault_simulation.fleet.bursts import BurstScenario
+from tests.fault_simulation.fleet.bursts import BurstScenario, ServerBurstScenario
 from tests.fault_simulation.fleet.classes import ModelClassScenario
 from tests.fault_simulation.fleet.containment import ContainmentScenario
 from tests.fault_simulation.fleet.erasure import ModelErasureScenario, ServerErasureScenario
@@ -55,6 +55,7 @@ def main():
         ("--resize", ResizingCluster, "resize twice during each run"),
         ("--fleet", FleetScenario, "run whole processes, with retention, resizes and backups"),
         ("--bursts", BurstScenario, "like --fleet, with a burst, and a ceiling on each event"),
+        ("--server-bursts", ServerBurstScenario, "like --bursts, with hosts of servers too"),
         ("--subagents", SubagentScenario, "like --fleet, with sessions that have long subagents"),
         ("--recovery", RecoveryScenario, "replace stores of a fleet, and crash its recoveries"),
         ("--session-recovery", SessionRecoveryScenario, "like --recovery, with sessions"),

@@ -1,12 +1,16 @@
-"""No event of a scheduler or a gateway exceeds its ceiling in a burst, under any faults."""
+"""No event of a node exceeds its ceiling in a burst, under any faults."""
+
+import math
 
 import pytest
 
 from plas.runtime.budget import CpuBudget
-from tests.fault_simulation.fleet.bursts import BurstScenario
+from tests.fault_simulation.fleet.bursts import BurstScenario, ServerBurstScenario
+
+SEEDS = [0, 2]
 
 
-@pytest.mark.parametrize("seed", [0, 2])
+@pytest.mark.parametrize("seed", SEEDS)
 def test_each_event_stays_below_the_ceiling_in_a_burst_under_faults(seed):
     assert BurstScenario(seed).run()["backup"] > 0
 
@@ -18,3 +22,16 @@ def test_fleet_simulation_catches_an_event_without_a_budget(monkeypatch):
     with pytest.raises(AssertionError, match="work: an event of scheduler"):
         for seed in range(0, 20, 2):
             BurstScenario(seed).run()
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_each_event_of_a_host_stays_below_the_ceiling_in_a_burst_under_faults(seed):
+    assert ServerBurstScenario(seed).run()["backup"] > 0
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_fleet_simulation_catches_a_host_that_handles_its_backlog_in_one_event(monkeypatch, seed):
+    monkeypatch.setattr("plas.protocol.rpc.MAX_RECEIVE_S", math.inf)
+    monkeypatch.setattr("plas.protocol.outbox.TARGET_FRAME_BYTES", 1 << 30)
+    with pytest.raises(AssertionError, match="work: an event of engine"):
+        ServerBurstScenario(seed).run()

@@ -70,6 +70,7 @@ def patch_environment(simulation):
         "time.monotonic": lambda: simulation.now,
         "time.time": read_unix_time,
         "time.thread_time": lambda: 0.0,
+        "time.perf_counter": lambda: 0.0,
         "time.sleep": simulation.run_for,
         "os.urandom": read_entropy,
         "random._urandom": read_entropy,

@@ -21,6 +21,8 @@ CHAT_PATH = "/v1/chat/completions"
 
 
 class ServerDeployment(Deployment):
+    slot_count = 4
+
     def __init__(self, simulation, data_directory, identity, config, first_port):
         self.received_prompts = []
         self._server_ports = count(first_port + SERVER_PORT_OFFSET)
@@ -36,7 +38,7 @@ class ServerDeployment(Deployment):
             urls.append(f"http://127.0.0.1:{(port := next(self._server_ports))}")
             Process(self.simulation, f"server-{port}").start(self._run_server(port))
         options = [f"--server-url={url}" for url in urls[:engine_count]]
-        return [*spec.arguments, *options, "--server-concurrency=4"]
+        return [*spec.arguments, *options, f"--server-concurrency={self.slot_count}"]
 
     def _create_engine(self, port):
         spec = EngineSpec(0, str(port), 1_200_000, model=SIMULATED_MODEL)
