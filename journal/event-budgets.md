@@ -15,6 +15,11 @@ The fault simulation's `--bursts` counts Python function calls. The count is als
 end at the same points in each replay. Its first run showed that the reads of several commits ended in one event of 185,000 calls.
 It omits hosts: a simulated engine plans again for each dispatch of a frame, which was all that it found there.
 
+`--server-bursts` includes hosts, whose servers have 1,024 slots and are other processes. The hosts pause for 1 s as 800 programs start,
+and the faults follow: on one seed of three, a burst at a random time gave no host an event of 5,000 calls. Without a connection's limits on
+frames and on its handlers' time, seeds 0, 2 and 6 had events of 154,000 to 435,000 calls. With them, seeds 0 and 2 reach 95,000, and seed 4
+fails with 109,000, which is an open bug. Each dispatch sorts the waiting attempts of its server, and a connection's frame can hold several of a shard's frames.
+
 ## Options
 
 | Option | Result |
