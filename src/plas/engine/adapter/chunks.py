@@ -189,14 +189,18 @@ class Completion(msgspec.Struct, gc=False):
 
     def list_parts(self) -> list[tuple[int, int]]:
         """Return the `AnswerDetails.parts`, also if they are in the default order."""
-        ends = {channel: len(text) for channel, text in self.get_texts().items()}
+        texts, tool_end = self.get_texts(), len(self.tool_calls)
+        ends: dict[int, int] = {}
         parts: list[tuple[int, int]] = []
-        tool_end = len(self.tool_calls)
         for channel, start, tool_count in reversed(self._text_parts):
-            parts += ((index, 0) for index in reversed(range(tool_count, tool_end)))
-            parts.append((channel, ends[channel]))
+            while tool_end > tool_count:
+                parts.append((tool_end := tool_end - 1, 0))
+            parts.append((channel, ends.get(channel, len(texts[channel]))))
             ends[channel], tool_end = start, tool_count
-        return [(index, 0) for index in range(tool_end)] + parts[::-1]
+        while tool_end:
+            parts.append((tool_end := tool_end - 1, 0))
+        parts.reverse()
+        return parts
 
     def count_started_tool_calls(self) -> int:
         """A name can be incomplete until the arguments start."""

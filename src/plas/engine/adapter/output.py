@@ -119,9 +119,11 @@ class Output:
 
         Clients take the next part for the end of a tool call, so it waits for whole arguments.
         """
-        texts = self.completion.get_texts()
-        tool_calls = self._list_tool_calls()[: self.completion.count_started_tool_calls()]
-        texts.update(enumerate(tool_call.function.arguments for tool_call in tool_calls))
+        texts, tool_calls = self.completion.get_texts(), self.completion.tool_calls
+        if tool_calls:
+            tool_calls = self._list_tool_calls()[: self.completion.count_started_tool_calls()]
+            for index, tool_call in enumerate(tool_calls):
+                texts[index] = tool_call.function.arguments
         previous_channel, is_open = TEXT_CHANNEL, not self.completion.finish_reason
         for channel, end in self.completion.list_parts():
             if channel not in texts:

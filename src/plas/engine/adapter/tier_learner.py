@@ -112,8 +112,8 @@ class _Samples:
     def add_lookup(self, index: int, hit_ratio: float, prior_token_s: float) -> None:
         self.latest.append((index, hit_ratio))
         # Old contexts also miss in a tier that works, so the younger half decides.
-        last_index = statistics.median_low(item[0] for item in self.latest)
-        ratio = statistics.fmean(hit for item, hit in self.latest if item <= last_index)
+        last_index = statistics.median_low([item[0] for item in self.latest])
+        ratio = statistics.fmean([hit for item, hit in self.latest if item <= last_index])
         self.has_hits = ratio > (LOST_HIT_RATIO if self.has_hits else FOUND_HIT_RATIO)
         if not self.has_hits:
             self.profile = NO_LOADS
