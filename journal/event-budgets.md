@@ -62,6 +62,33 @@ A scheduler's CPU time per call at 1,500 calls/s, in three simultaneous pairs of
 | Budgets and rounds in the inbox | 452, 456, 436 | 465, 451, 448 |
 | Steps in the shard, and usage by tenant | 452, 363, 376 | 453, 366, 375 |
 
+## Garbage collections
+
+Collections of 120 to 230 ms were the next longest events. CPython counts allocations less deallocations, so its threshold does not bound a young
+generation: that has every live object since the previous collection. A node now collects the young generations every second, and after a growth of 20,000 objects.
+
+Reference cycles that outlive such a collection need a full one, which CPython cannot divide. It runs once the allocated blocks have stayed above 1.5 times
+their minimum for five minutes. That bounds the garbage, and adds no pause to a shorter burst. A lost shard causes one too, as before.
+
+| Option | Result |
+|---|---|
+| A growth of 400,000 in hosts and 50,000 elsewhere, as before | 159 ms in a host under 8,192 retries |
+| Only a lower threshold | Rejected on paper. After a steady period, the first collection still visits all open streams |
+| `gc.freeze` every second, without a collection | Rejected on paper. It costs nothing, but short-lived cycles would wait for a full collection |
+| **Young collections by time and by growth** | Chosen. At most 66 ms under those retries, and 6 ms at 150 streams/s |
+
+| Case | Longest event of a scheduler, ms | A gateway | A host |
+|---|---|---|---|
+| A host's crash under 8,192 calls in long chains, two runs | 75, 66 | 45, 28 | 243, 80 |
+| A backlog behind full servers | 46 | 35 | 90 |
+| Bodies of 30 MB, three runs | 21 in the first | 67, 89, 89 | Under 20 in the first |
+
+None of the longest is a collection. The 243 ms were a frame of dispatches, most of it in the model of a server's cache, in a run in which the host also took half as much
+CPU time again. An earlier run had a scheduler's event of 141 ms for a request, which did not recur. The 89 ms join the chunks of a body.
+
+The young collections take 1.2% of a host, 0.9% of a scheduler and 0.5% of a gateway. A full one took 20 to 50 ms at 150 streams/s. Forced full collections found no cycle per call
+under streams, disconnecting clients or failing requests, only those of a removed server and of a failed canary.
+
 ## What remains above 100 ms
 
 No attempt was made at these. With 15,000 open calls, none caused a takeover.

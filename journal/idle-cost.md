@@ -69,3 +69,32 @@ That code also had the shorter path of first calls, whose cost these changes off
 
 **A fifth less per call is out of reach this way.** Under `perf`, 62% of a host, 71% of a scheduler and 41% of a gateway are the interpreter, and 15 to 26% the kernel. No Python function has over 7% of a host or a scheduler
 on the fleet, apart from the choice of an engine with 12%. Larger batches would [save more](wakeup-pacing.md), but they lengthen the path that the same round shortens.
+
+## A second attempt
+
+Streams of 122 KB through the Messages API at 150 calls/s, with a client and servers written in C, and without the proxy's headers. Three runs of all three rows at once, in µs per call:
+
+| | Host | Scheduler | Gateway | Store | Sum |
+|---|---|---|---|---|---|
+| 22118884 | 3,664; 3,623; 3,756 | 1,690; 1,684; 1,766 | 2,746; 2,634; 2,687 | 717; 687; 716 | 8,817; 8,628; 8,926 |
+| 61f5f19f, which has the [bounded collections](event-budgets.md#garbage-collections) | 3,967; 3,937; 4,136 | 1,785; 2,055; 2,086 | 2,810; 2,688; 2,742 | 749; 697; 704 | 9,311; 9,378; 9,667 |
+| With the changes below | 3,925; 3,866; 3,954 | 2,015; 2,032; 2,027 | 2,847; 2,680; 2,756 | 733; 692; 704 | 9,520; 9,269; 9,440 |
+
+**The target is still missed, by 6 to 8%.** The p99 of the added time to the first token was also above 0.5.0's in each run: 83 to 185 ms for 61f5f19f, against 58 to 131. That was not investigated.
+
+| Change | Result |
+|---|---|
+| A host's cache bound reads no clocks, and a progress report builds no generators for absent tool calls | Kept. 1 to 4% of a host in five pairs |
+| A scheduler skips empty probe lists and checkpoints, one `contain_errors` and the hash of an `Enum` | Not kept. Between 3% less and 13% more in five pairs |
+
+Per call, a scheduler makes 1,970 function calls instead of 1,420, and a host 2,660 instead of 2,280, for about as many frames and commits. A sampled profile divides the difference as follows.
+Each part belongs to a fix.
+
+| Added work | Share of the role's time on 0.5.0 |
+|---|---|
+| Scheduler: early output and lookups, for first calls and probes | 5% |
+| Scheduler: inbox rounds and CPU budgets | 4% |
+| Scheduler: the count of shared prefixes in idle contexts | 2% |
+| Scheduler: deliveries of results, and prompt pages | 3% |
+| Host: the bound of recomputes | 3% |
+| Host: the order of output parts, and the loader of prompt pages | 3% |
