@@ -145,3 +145,22 @@ def test_host_event_stays_below_the_ceiling_with_hundreds_of_dispatches_for_one_
         if str(error).startswith("work: an event of engine"):
             raise BrokenPromiseError(error) from error
         raise
+
+
+@mark_open_bug("a pending request keeps other forms of its body, which no limit counts")
+def test_gateway_counts_the_memory_of_pending_bodies(scripted):
+    body = BODY | {"messages": [{"role": "user", "content": "a" * (4 << 20)}]}
+    tracemalloc.start()
+    try:
+        requests = []
+        for _ in range(6):
+            requests.append(scripted.send("POST", PATH, body))
+            scripted.owner.receive(calls.Submit)
+        snapshot = tracemalloc.take_snapshot()
+    finally:
+        tracemalloc.stop()
+    counted_bytes = scripted.gateway.owners.capacity.buffered_bytes
+    traces = snapshot.filter_traces([tracemalloc.Filter(True, "*/plas/gateway/*")]).traces
+    assert counted_bytes >= len(requests) * (4 << 20)
+    with check_promise():
+        assert sum(trace.size for trace in traces) <= 1.25 * counted_bytes
