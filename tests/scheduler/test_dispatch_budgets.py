@@ -111,7 +111,7 @@ def start_held_fan_out(harness, monkeypatch):
     harness.submit("c0")
     harness.host.complete_next(service_us=10**9)
     harness.submit("c1")
-    harness.program_id = "fan-out"
+    harness.program_id, harness.now = "fan-out", harness.now + 1
     for index in range(5 * CALL_COUNT):
         harness.submit(f"c{index}")
     monkeypatch.setattr(runnable_calls, "MAX_QUEUED_CALLS_PER_ROUND", MAX_COUNT)
@@ -133,6 +133,23 @@ def test_deferred_calls_of_a_fan_out_do_not_keep_other_calls_held(build_harness,
         harness.host.report(*map(build_finished, harness.host.take_commands(Dispatch)))
     long_program, fan_out = sorted(programs.values(), key=lambda x: -x.record.attained_service_us)
     assert (len(long_program.open_calls), bool(fan_out.open_calls)) == (0, True)
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_overdue_call_passes_the_held_calls_of_shorter_programs(
+    build_harness, monkeypatch, is_cancelled
+):
+    harness = build_harness()
+    programs = start_held_fan_out(harness, monkeypatch)
+    runnable = harness.shard.pools.first.runnable_calls
+    [call] = next(x for x in programs.values() if x.program_id == "long").open_calls.values()
+    runnable.release_held_calls(harness.now)
+    assert call.phase.name == "HELD"
+    if is_cancelled:
+        harness.shard.lifecycle.cancel_call(call, "cancelled", harness.now)
+    runnable.release_held_calls(call.wait_started_at + runnable._promotion_threshold_s + 0.5)
+    assert call.phase.name == ("FINAL" if is_cancelled else "BOUND")
+    assert runnable.held_calls
 
 
 def test_held_call_that_is_suspended_leaves_its_slot_to_a_deferred_one(build_harness):

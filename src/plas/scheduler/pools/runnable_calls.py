@@ -46,6 +46,8 @@ class RunnableCalls:
         self.held_calls: KeyedHeap[OpenCall] | None = None
         """Runnable calls that the policy gets once the hosts have attached after a takeover, or
         with the next commit after a burst. Their keys are their programs' service."""
+        self._held_calls_by_age: KeyedHeap[OpenCall] = KeyedHeap()
+        """The same calls, keyed by `wait_started_at`."""
         self._queued_count = 0
         """The calls that the policy has received since `release_held_calls`."""
         self.isolated_calls: dict[OpenCall, None] = {}
@@ -106,6 +108,7 @@ class RunnableCalls:
         if self.held_calls is not None:
             call.phase, call.prompt = CallPhase.HELD, b""
             self.held_calls.push(call, call.program.record.attained_service_us)
+            self._held_calls_by_age.push(call, call.wait_started_at)
         elif is_isolated and call is not next(iter(self.isolated_calls)):
             call.phase, call.prompt = CallPhase.ISOLATED, b""
         elif member.scheduled_count >= self._limits.concurrent_calls_per_program:
@@ -149,6 +152,7 @@ class RunnableCalls:
             self._policy.release_call(call, None, None, now)
         elif call.phase is CallPhase.HELD and self.held_calls:
             self.held_calls.discard(call)
+            self._held_calls_by_age.discard(call)
         elif call.phase is CallPhase.DEFERRED and member.deferred_calls:
             del member.deferred_calls[call]
 
@@ -173,15 +177,20 @@ class RunnableCalls:
             self.enqueue_deferred_calls(call.member, now)
 
     def release_held_calls(self, now: float) -> None:
-        """Call this before each commit. Short programs get the first choice of the engines."""
+        """Call this before each commit. Short programs get the first choice of the engines.
+
+        Overdue calls go before them, because only the policy can promote a call.
+        """
         held_calls, self.held_calls, self._queued_count = self.held_calls, None, 0
         if not held_calls:
+            self._held_calls_by_age.peek()  # This frees the discarded entries.
             return
-        unscheduled_calls = []
+        unscheduled_calls, max_started_at = [], now - self._promotion_threshold_s
         for _ in range(MAX_QUEUED_CALLS_PER_ROUND):
-            if (call := held_calls.peek()) is None:
+            if (call := self._held_calls_by_age.peek(max_started_at) or held_calls.peek()) is None:
                 break
             held_calls.discard(call)
+            self._held_calls_by_age.discard(call)
             self.enqueue_call(call, now)
             if call.phase in (CallPhase.SUSPENDED, CallPhase.ISOLATED):
                 unscheduled_calls.append(call)
