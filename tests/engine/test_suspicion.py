@@ -60,6 +60,17 @@ def test_failed_probes_end_no_request(create_server, error, is_streaming, has_ot
     assert (len(server.responses), server.left_at is not None) == (1, True)
 
 
+@pytest.mark.parametrize("max_tokens", [16, 1 << 30])
+def test_response_that_the_host_does_not_read_has_no_deadline(create_server, max_tokens):
+    server = create_server()
+    server.dispatch_call(0, max_tokens=max_tokens)
+    server.block_response(0)
+    server.run_for(2 * TOKEN_TIMEOUT_S)
+    assert server.get_outcomes() == {}
+    server.answer_request(0)
+    assert server.get_outcomes() == {0: "completed"}
+
+
 def test_error_of_one_request_ends_no_other(create_server):
     server = create_server()
     server.dispatch_call(0)

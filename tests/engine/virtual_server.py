@@ -3,7 +3,7 @@
 import asyncio
 import json
 from types import SimpleNamespace
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -17,7 +17,7 @@ from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.health import STALL_TIMEOUT_S
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.host.prompt_cache import PromptCache
-from plas.engine.host.response_gate import ResponseGate
+from plas.engine.host.response_gate import MIN_LARGE_BYTES, ResponseGate
 from plas.protocol.calls import PromptPart
 from plas.protocol.engines import EngineSpec, Finished
 from plas.protocol.sampling import Sampling
@@ -51,6 +51,7 @@ class VirtualServer(Simulation):
         self.report_load = None
         """Returns the body of the route that reports the server's load."""
         self.canary_times, self.request_times, self.probe_times = [], [], []
+        self.permits = []
         self.responses = []
         """A future for each request of a call, which takes a `Chunk` or an exception."""
         self.decoding_indexes = set()
@@ -89,6 +90,10 @@ class VirtualServer(Simulation):
         )
         self.run_for(TICK_S)
 
+    def block_response(self, index):
+        """Let the start of a large response arrive at a host that cannot take it."""
+        self._process.call_later(0.0, self.permits[index].limit_reading, Mock(), MIN_LARGE_BYTES)
+
     def get_outcomes(self):
         results = (report for report in self.engine.reports if isinstance(report, Finished))
         return {result.attempt_id: result.outcome for result in results}
@@ -124,10 +129,11 @@ class VirtualServer(Simulation):
             raise self.list_behavior
         return json.dumps({"data": [{"id": name} for name in self.model_names]}).encode()
 
-    async def stream_completion(self, body, on_chunk, *_arguments):
+    async def stream_completion(self, body, on_chunk, *arguments):
         body = json.loads(body if isinstance(body, bytes) else b"".join(body))
         if body.get("max_tokens") != CANARY_TOKENS:
             self.request_times.append(self.now)
+            self.permits.append(arguments[-1])
             self.responses.append(response := asyncio.Future())
             is_decoding = len(self.responses) - 1 in self.decoding_indexes
             while is_decoding and not response.done():
@@ -144,7 +150,7 @@ class VirtualServer(Simulation):
         on_chunk(Chunk([Choice(Delta("Hi"), "stop")]))
 
     async def _serve(self):
-        self.response_gate = ResponseGate()
+        self.response_gate = ResponseGate(is_blocked=lambda _attempt_id: True)
         enrolment = Enrolment(
             self,
             ClusterConfig(cells=[]),

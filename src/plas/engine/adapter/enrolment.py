@@ -390,7 +390,8 @@ class Enrolment:
         get_task = weakref.ref(self._tasks[attempt_id])
         get_time, sampling = self._host.clock.get_time, dispatch.sampling
         prefill = find_repeated_prefill(request, self._info)
-        output = engine.requests.by_attempt[attempt_id].attempt.output
+        open_request = engine.requests.by_attempt[attempt_id]
+        output = open_request.attempt.output
         completion = output.completion
         connections: list[Connection] = []
         answered_at = math.inf
@@ -416,10 +417,14 @@ class Enrolment:
                 self._host.update_engine(engine, engine.advance)
                 self._host.flush_first_call(dispatch)
 
+        def record_wait() -> None:
+            open_request.unread_at = get_time()
+
         salt = self._get_tenant_salt(dispatch)
         headers = {"X-Request-Id": sampling.request_id, "traceparent": sampling.traceparent}
         body = encode_request_pieces(request, self._info, salt)
         permit = Permit(self._host.response_gate, dispatch.engine, attempt_id, dispatch.tenant)
+        permit.on_wait = record_wait
         try:
             await self._client.stream_completion(
                 body,

@@ -78,6 +78,8 @@ class OpenRequest(msgspec.Struct, eq=False, gc=False):
     """The latest time at which they showed all requests running, and this one within its limit."""
     reported_step_count: float = 0.0
     """The decode steps that they have shown at such times."""
+    unread_at: float = -math.inf
+    """The latest time at which its response waited for the host. Its timeouts count from then."""
     is_counted: bool = False
     max_output_tokens: int = 0
     """With `max_prompt_tokens`, its part of `bound_context_tokens`."""

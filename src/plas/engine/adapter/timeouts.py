@@ -90,7 +90,7 @@ def list_silent_requests(requests: OpenRequests, now: float) -> list[OpenRequest
     return [
         request
         for request in requests.by_attempt.values()
-        if (excess_s := now - request.received_at - timeout_s) > 0
+        if (excess_s := now - max(request.received_at, request.unread_at) - timeout_s) > 0
         and now - request.running_at > timeout_s
         and excess_s > _bound_silence_s(requests, request)
     ]
@@ -111,7 +111,7 @@ def list_unconfirmed_requests(requests: OpenRequests, now: float) -> list[OpenRe
             if request.attempt.has_requested_limit:
                 checked_at, confirmed_at = requests.polled_at, max(confirmed_at, requests.busy_at)
             ratio = TIMEOUT_GROWTH_RATIO ** min(request.attempt.dispatch.discarded_count, 8)
-            excess_s = checked_at - max(request.received_at, confirmed_at)
+            excess_s = checked_at - max(request.received_at, request.unread_at, confirmed_at)
             excess_s -= ratio * TOKEN_TIMEOUT_S * requests.time_scale
             if excess_s > 0 and excess_s > PREFILL_MARGIN * _bound_prefill_s(requests, request):
                 unconfirmed.append(request)

@@ -7,6 +7,7 @@ import asyncio
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
+from itertools import chain
 from typing import Protocol
 
 MIN_LARGE_BYTES = 256 << 10
@@ -93,6 +94,8 @@ class ResponseGate:
 
     def _check_rates(self) -> None:
         self._timer = None
+        for permit in chain.from_iterable(self._waiting.values()):
+            permit.on_wait()
         self._open = {
             permit: permit.received_bytes
             for permit, checked_bytes in self._open.items()
@@ -112,6 +115,8 @@ class Permit:
         self.queue_key = server_index, tenant
         self.received_bytes = 0
         self.is_complete = False
+        self.on_wait: Callable[[], None] = lambda: None
+        """The gate calls this every `CHECK_INTERVAL_S` while it does not read the response."""
 
     def limit_reading(self, reader: Reader, received_bytes: int) -> None:
         """Call this after each read, with the size of the incomplete document or event."""
