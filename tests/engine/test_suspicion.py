@@ -4,6 +4,7 @@ import errno
 import json
 import socket
 from contextlib import ExitStack, closing
+from unittest.mock import Mock
 
 import pytest
 
@@ -11,6 +12,7 @@ from plas.engine.adapter.client import ServerError
 from plas.engine.adapter.health import AMBIGUOUS_SILENCE_TIMEOUT_S
 from plas.engine.adapter.kv_events import BlockStored
 from plas.engine.adapter.timeouts import TOKEN_TIMEOUT_S
+from plas.engine.host.response_gate import MAX_STARTED_BYTES
 from tests.engine.virtual_server import HANG, VirtualServer, build_connection_error
 
 PROBE_ERRORS = [
@@ -64,7 +66,8 @@ def test_failed_probes_end_no_request(create_server, error, is_streaming, has_ot
 def test_response_that_the_host_does_not_read_has_no_deadline(create_server, max_tokens):
     server = create_server()
     server.dispatch_call(0, max_tokens=max_tokens)
-    server.block_response(0)
+    server.blocked_ids.add(0)
+    server.start_response(0, Mock())
     server.run_for(2 * TOKEN_TIMEOUT_S)
     assert server.get_outcomes() == {}
     server.answer_request(0)
@@ -244,3 +247,18 @@ def test_call_does_not_wait_for_a_long_retry_after(create_server):
     server.answer_request(0, ServerError("busy", 429, retry_after_s=60.0))
     server.run_for(7)
     assert (server.get_outcomes(), len(server.responses)) == ({0: "aborted"}, 1)
+
+
+def test_responses_that_wait_for_the_model_list_count_towards_the_limit(create_server):
+    server, reader = create_server(), Mock()
+    for attempt_id in range(2):
+        server.dispatch_call(attempt_id)
+    server.list_behavior = HANG
+    server.start_response(0, Mock(), MAX_STARTED_BYTES + 1)
+    server.answer_request(0)
+    server.start_response(1, reader)
+    server.run_for(1)
+    assert not server.get_outcomes() and not reader.resume_reading.called
+    server.list_behavior = None
+    server.run_for(10)
+    assert server.get_outcomes() == {0: "completed"} and reader.resume_reading.called

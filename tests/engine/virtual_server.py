@@ -3,7 +3,7 @@
 import asyncio
 import json
 from types import SimpleNamespace
-from unittest.mock import Mock, patch
+from unittest.mock import patch
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -51,6 +51,8 @@ class VirtualServer(Simulation):
         self.report_load = None
         """Returns the body of the route that reports the server's load."""
         self.canary_times, self.request_times, self.probe_times = [], [], []
+        self.blocked_ids = set()
+        """The attempts whose large responses the host does not read."""
         self.permits = []
         self.responses = []
         """A future for each request of a call, which takes a `Chunk` or an exception."""
@@ -90,9 +92,8 @@ class VirtualServer(Simulation):
         )
         self.run_for(TICK_S)
 
-    def block_response(self, index):
-        """Let the start of a large response arrive at a host that cannot take it."""
-        self._process.call_later(0.0, self.permits[index].limit_reading, Mock(), MIN_LARGE_BYTES)
+    def start_response(self, index, reader, size_bytes=MIN_LARGE_BYTES):
+        self._process.call_later(0.0, self.permits[index].limit_reading, reader, size_bytes)
 
     def get_outcomes(self):
         results = (report for report in self.engine.reports if isinstance(report, Finished))
@@ -150,7 +151,7 @@ class VirtualServer(Simulation):
         on_chunk(Chunk([Choice(Delta("Hi"), "stop")]))
 
     async def _serve(self):
-        self.response_gate = ResponseGate(is_blocked=lambda _attempt_id: True)
+        self.response_gate = ResponseGate(self.blocked_ids.__contains__)
         enrolment = Enrolment(
             self,
             ClusterConfig(cells=[]),

@@ -323,8 +323,9 @@ class Enrolment:
         # Sending a token takes about as long as decoding a byte.
         await self._host.prompt_budget.reserve(REQUEST_COST_BYTES + dispatch.prompt_tokens)
         attempt_id, sent_at = dispatch.attempt_id, self._host.clock.get_time()
+        permit = Permit(self._host.response_gate, dispatch.engine, attempt_id, dispatch.tenant)
         try:
-            answered_at = await self._stream_completion(dispatch, request)
+            answered_at = await self._stream_completion(dispatch, request, permit)
         except InvalidPromptError as error:
             self.engine.fail_request(attempt_id, "none", self._host.clock.get_time())
             self._end_attempt(attempt_id, "failed", str(error), 400)
@@ -352,6 +353,8 @@ class Enrolment:
                     await self._handle_error(dispatch, error, sent_at)
         else:
             await self._complete_request(dispatch, request, answered_at)
+        finally:
+            permit.close()
 
     async def _complete_request(
         self, dispatch: Dispatch, request: Request, answered_at: float
@@ -383,7 +386,9 @@ class Enrolment:
             self._end_attempt(dispatch.attempt_id, "failed", UNLISTED_VARIANT_CAUSE, 404)
         return is_unlisted
 
-    async def _stream_completion(self, dispatch: Dispatch, request: Request) -> float:
+    async def _stream_completion(
+        self, dispatch: Dispatch, request: Request, permit: Permit
+    ) -> float:
         """Return the time of the first output, or infinity if the response has none."""
         engine, attempt_id = self.engine, dispatch.attempt_id
         # A cancelled task refers to this frame, so a strong reference would leak the prompt.
@@ -423,7 +428,6 @@ class Enrolment:
         salt = self._get_tenant_salt(dispatch)
         headers = {"X-Request-Id": sampling.request_id, "traceparent": sampling.traceparent}
         body = encode_request_pieces(request, self._info, salt)
-        permit = Permit(self._host.response_gate, dispatch.engine, attempt_id, dispatch.tenant)
         permit.on_wait = record_wait
         try:
             await self._client.stream_completion(
@@ -438,7 +442,7 @@ class Enrolment:
                 self._poller.remove_stream(attempt_id)
                 await permit.run_steps(tokens.encode_in_steps())
         finally:
-            permit.close()
+            permit.end_reading()
             self._poller.remove_stream(attempt_id)
             # An unstreamed response is delivered in this task, which can have cancelled itself.
             if self._tasks.get(attempt_id) is not get_task():

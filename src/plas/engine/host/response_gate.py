@@ -13,7 +13,7 @@ from typing import Protocol
 MIN_LARGE_BYTES = 256 << 10
 MAX_OPEN_RESPONSE_COUNT = 6
 MAX_STARTED_BYTES = 96 << 20
-"""With more in partly read responses, only a server that has none of them can start another."""
+"""With more in responses without a result, only a server with none of them can start another."""
 SLICE_S = 0.005
 CHECK_INTERVAL_S = 0.25
 MIN_BYTES_PER_CHECK = 128 << 10
@@ -51,14 +51,15 @@ class ResponseGate:
                 queue.move_to_end(permit, last=False)
             self._open_responses()
 
-    def release_permit(self, permit: "Permit") -> None:
+    def release_permit(self, permit: "Permit", keeps_bytes: bool = False) -> None:
         if (queue := self._waiting.get(permit.queue_key)) is not None:
             queue.pop(permit, None)
             if not queue:
                 del self._waiting[permit.queue_key]
         self._open.pop(permit, None)
         if permit in self._started:
-            self._started.remove(permit)
+            if not keeps_bytes:
+                self._started.remove(permit)
             self._open_responses()
 
     def _open_responses(self) -> None:
@@ -136,6 +137,10 @@ class Permit:
                 if time.monotonic() > deadline:
                     await asyncio.sleep(0)
                     deadline = time.monotonic() + SLICE_S
+
+    def end_reading(self) -> None:
+        """Give up the turn. The response counts towards `MAX_STARTED_BYTES` until `close`."""
+        self._gate.release_permit(self, keeps_bytes=True)
 
     def close(self) -> None:
         self._gate.release_permit(self)
