@@ -277,10 +277,14 @@ class OpenRequests:
 
     def get_progress(self, request: OpenRequest) -> tuple[int, float]:
         """Return the output tokens of a decoding request, and the time at which it had them."""
+        progressed_at = self._updated_at if request.is_opaque else request.received_at
+        return self._count_output_tokens(request), progressed_at
+
+    def _count_output_tokens(self, request: OpenRequest) -> int:
         assert request.first_step is not None
         if request.is_opaque:
-            return 1 + int(self._step_count - request.first_step), self._updated_at
-        return request.attempt.count_decode_tokens(), request.received_at
+            return 1 + int(self._step_count - request.first_step)
+        return request.attempt.count_decode_tokens()
 
     def estimate_first_token_time(self, request: OpenRequest, now: float) -> float:
         """Count back from the end of an opaque request, by the mean predicted step of its life."""
@@ -301,7 +305,7 @@ class OpenRequests:
             if not request.is_counted:
                 self.apply_prompt_count(request)
             if request.first_step is not None:
-                output_tokens = int(PREFILL_MARGIN * self.get_progress(request)[0])
+                output_tokens = int(PREFILL_MARGIN * self._count_output_tokens(request))
                 output_tokens = min(output_tokens, request.attempt.count_max_output_tokens())
                 self._bound_tokens += output_tokens - request.max_output_tokens
                 request.max_output_tokens = output_tokens
@@ -391,7 +395,7 @@ class OpenRequests:
         for request in self.by_attempt.values():
             if request.first_step is not None:
                 max_tokens = request.attempt.count_max_output_tokens()
-                output_tokens = min(self.get_progress(request)[0], max_tokens)
+                output_tokens = min(self._count_output_tokens(request), max_tokens)
                 new_tokens += output_tokens - request.output_tokens
                 request.output_tokens = output_tokens
         self._context_tokens += new_tokens
