@@ -70,11 +70,14 @@ def test_resend_joins_the_call_of_any_turn(start_fleet, monkeypatch, event):
     check_single_runs(fleet)
 
 
-def test_resend_of_a_follow_up_needs_no_deleted_parent(start_fleet):
+@pytest.mark.parametrize("fields", [{}, {"instructions": "new"}])
+def test_resend_of_a_follow_up_needs_no_deleted_parent(start_fleet, fields):
     session = Session(start_fleet(), "session", has_call_ids=False)
     parent_id = session.send(session.build_request("/v1/responses")).body["id"]
-    request = session.build_request("/v1/responses", previous_response_id=parent_id)
+    request = session.build_request("/v1/responses", previous_response_id=parent_id, **fields)
     request.headers["x-plas-request-id"] = "follow-up"
     first = session.send(request)
     session.send(Request("DELETE", f"/v1/responses/{parent_id}"))
     assert session.send(request).body == first.body
+    request.headers["x-plas-request-id"] = "new-request"
+    assert session.fleet.run_command(session.client.fetch(request)).status == 400

@@ -372,6 +372,9 @@ class Submission(CompletionSender):
         if isinstance(prompt, Error):
             if prompt.code == "program_deleted":  # Status 410 would say that the new call has run.
                 prompt.code = "program_not_found"
+            if self.has_generated_id and not submit.is_first_send:
+                # A resend joins its call, which has its own copy. Only a miss returns.
+                yield self.send(replace(submit, is_lookup=True))
             raise self.convert_error(prompt)
         # The copy has no `parent`, from which a shard would take the model.
         self.model_name = self.model_name or prompt.model_name
