@@ -8,7 +8,7 @@ the shard twice. 450 such calls during a pause of the store formed one record of
 **Cause.** A transaction's size counted prompts and results only. A new owner's first entry of a program repeated all its open calls, and a shift of the clock
 changes all programs in one commit.
 
-**Fix.** Parameters and summaries count. After a takeover, the calls beyond 4 MiB in all get an update instead of a copy. The largest records are now about 9 MiB.
+**Fix.** Parameters and summaries count. After a takeover, the calls beyond 4 MiB in all get an update instead of a copy. The largest records are now 11 and 7 MiB.
 
 **Cost.** An update has no admission time. After a second takeover before the program's next snapshot, such a call's `timing` includes the first shift. Its wait
 is exact. Several commits for the shift would have left waits on two clocks after a crash between them.
