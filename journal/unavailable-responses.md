@@ -26,6 +26,7 @@ Both likely sources reject only a request that has not been admitted, and only w
 | The same with half a core for each scheduler; also for each gateway and store member | 0; 0 |
 | 333 servers in three cells | 0 |
 | 1,333 servers in one cell on 57 machines | 0 |
+| [4,000 servers](fleet-path.md) on 171 machines, also at a peak with faster servers | 0 |
 | 111 servers at load 0.62 | 0, beside 6,787 responses with 429 |
 
 The last row excludes `shard_at_capacity`: admission rejects new programs while the fullest model still has 41% of its slots free, and the full run rejected none.
