@@ -22,6 +22,22 @@ The median CPU time rose by 3% for native calls, which is within 0.5.0's range, 
 has attributed that yet. [eligibility](eligibility.md) has the simulated slowdowns, and
 [retries-without-ids](retries-without-ids.md) the cost of the probe.
 
+## The bounds of events, commits and frames
+
+0.5.0 and e00581d7, which also has the faster [call path](call-path.md), ran in the same way, with 12 s of measurement each. The newer benchmark also sends a proxy's headers.
+
+| Figure | 0.5.0 | e00581d7 |
+|---|---|---|
+| 4,000 native calls/s: CPU per call, µs | 982, 876, 854 | 959, 925, 985 |
+| Added latency p50, ms | 28.3, 19.9, 17.9 | 28.5, 26.3, 30.3 |
+| Added latency p99, ms | 62.5, 37.4, 31.2 | 58.8, 46.2, 58.6 |
+| 300 streams/s: CPU per call, µs | 5,185, 4,971, 5,081 | 5,570, 5,618, 5,531 |
+| Added latency p50, ms | 86.3, 66.4, 60.9 | 41.6, 43.2, 42.6 |
+| Added latency p99, ms | 207, 334, 116 | 123, 298, 176 |
+
+The median CPU time is now 9% above 0.5.0's for native calls and 10% for streams, so these changes added about 6% and 4%. A native call's median latency rose by 9 ms.
+[idle-cost](idle-cost.md#a-second-attempt) divides the time of a stream.
+
 ## Zone cuts
 
 With 09800773, two runs of stock SDKs on two replicated cells had 24 cuts of a zone, of 3 to 7 s each, and 13,801 requests on the

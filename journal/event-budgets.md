@@ -104,3 +104,13 @@ No attempt was made at these. With 15,000 open calls, none caused a takeover.
 | The balancer's plan | 1,100 engines in one shard | 490 ms |
 | The response for all tenants' usage | 250,000 tenants | 540 ms |
 | A node's first read of its configuration, before it serves | 25,000 API keys | 330 ms |
+
+## All overload cases together
+
+A model's 13 overload cases ran on ea938176, four at a time. All passed. The longest event in CPU time, and the peak memory:
+
+| Role | Longest event, ms | Above 100 ms | Memory, MiB |
+|---|---|---|---|
+| Scheduler | 70 | At its start, with 25,000 keys in the configuration: 226 | 399 |
+| Gateway | 99 | The same: 328 | 713, with a buffer of 1 GiB |
+| Engine host | 81 | The same: 291. Two events of a handover with 96 streams of log probabilities: 136 | 537 |
