@@ -2,17 +2,21 @@
 
 import asyncio
 import json
+import socket
+import struct
 import tracemalloc
 from contextlib import closing
 from unittest.mock import Mock
 
 import msgspec
 import pytest
+import uvloop
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from plas.engine.adapter import token_collector
 from plas.engine.adapter.chunks import Choice, Chunk, Delta
+from plas.engine.adapter.client import ServerClient, ServerError
 from plas.engine.adapter.token_collector import TokenCollector
 from plas.engine.host import response_gate
 from plas.engine.host.response_gate import (
@@ -191,3 +195,24 @@ def test_host_states_the_size_of_deltas_that_wait_for_its_connection():
     owner.group.flush(0.1)
     EngineHost._send(host, (0, 0), owner.frames[-1])
     connection.send.assert_called_once_with(owner.frames[-1], len(CONTENT))
+
+
+def test_reset_of_a_waiting_response_ends_its_request():
+    async def send_and_reset(reader, writer):
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 9999999\r\n\r\n{" + b" " * (1 << 20))
+        while is_blocked.call_count < 2:
+            await asyncio.sleep(0.01)
+        linger = struct.pack("ii", 1, 0)
+        writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
+        writer.transport.abort()
+        is_blocked.return_value = False
+
+    async def request_until_reset():
+        async with await asyncio.start_server(send_and_reset, "127.0.0.1", 0) as server:
+            client = ServerClient(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", None)
+            await request_completion(client, Permit(ResponseGate(is_blocked)), Mock())
+
+    is_blocked = Mock(return_value=True)
+    with pytest.raises(ServerError):
+        uvloop.run(asyncio.wait_for(request_until_reset(), TIMEOUT_S))

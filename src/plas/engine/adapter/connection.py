@@ -150,6 +150,8 @@ class Connection:
     def resume_reading(self) -> None:
         if self._is_paused and not self.is_closed:
             self._is_paused = False
+            # With a pending error, uvloop calls a reader only once, however much data is left.
+            self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
             self._loop.add_reader(self._socket.fileno(), self.read)
 
     def read(self) -> None:
