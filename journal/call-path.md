@@ -37,7 +37,7 @@ took 110 ms per commit, and there any further query lengthens every path.
 ## Result
 
 The path of a turn's first call in ms, p50 and p99, beside 0.5.0. **The targets, ratios of 0.25 and 0.35, were missed.**
-Commit db8f621c and 0.5.0 ran alternately on an otherwise idle virtual machine with 32 cores:
+Commit a2bd4d3c and 0.5.0 ran alternately on an otherwise idle virtual machine with 32 cores:
 
 | Run | First call, 0.5.0 | Now | Ratios | Follow-up, 0.5.0 | Now | Millicores of scheduler, gateway, hosts and store, 0.5.0 | Now |
 |---|---|---|---|---|---|---|---|

@@ -24,9 +24,9 @@ has attributed that yet. [eligibility](eligibility.md) has the simulated slowdow
 
 ## The bounds of events, commits and frames
 
-0.5.0 and e00581d7, which also has the faster [call path](call-path.md), ran in the same way, with 12 s of measurement each. The newer benchmark also sends a proxy's headers.
+0.5.0 and efa3be19, which also has the faster [call path](call-path.md), ran in the same way, with 12 s of measurement each. The newer benchmark also sends a proxy's headers.
 
-| Figure | 0.5.0 | e00581d7 |
+| Figure | 0.5.0 | efa3be19 |
 |---|---|---|
 | 4,000 native calls/s: CPU per call, µs | 982, 876, 854 | 959, 925, 985 |
 | Added latency p50, ms | 28.3, 19.9, 17.9 | 28.5, 26.3, 30.3 |

@@ -107,7 +107,7 @@ No attempt was made at these. With 15,000 open calls, none caused a takeover.
 
 ## All overload cases together
 
-A model's 13 overload cases ran on ea938176, four at a time. All passed. The longest event in CPU time, and the peak memory:
+A model's 13 overload cases ran on 78d12cf4, four at a time. All passed. The longest event in CPU time, and the peak memory:
 
 | Role | Longest event, ms | Above 100 ms | Memory, MiB |
 |---|---|---|---|

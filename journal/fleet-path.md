@@ -13,7 +13,7 @@ Written before the runs. One machine has no network, and no room for a cell at i
 
 ## The answers
 
-Commit 660edf88, one run each on 171 virtual machines with 612 cores, and one process of plas per machine. **The zone's target is met, and the other four are missed.**
+Commit 015daff2, one run each on 171 virtual machines with 612 cores, and one process of plas per machine. **The zone's target is met, and the other four are missed.**
 The machines were other ones than [last time](target-fleet-rerun.md), so no row isolates a change. [call-path](call-path.md), [idle-cost](idle-cost.md), [prompt-pages](prompt-pages.md) and
 [stream-failures](stream-failures.md) have the gain of each change by itself.
 
@@ -116,7 +116,7 @@ With the waits for a server, 54,619 calls went without text for over 35 s.
 - **The own tail is mostly on hosts.** Two of 54 hosts had a p99 path of 2.4 and 2.9 s, against at most 0.81 s. Their machines lost 0.4 and 0.6 cores to the hypervisor, and their loops paused for up to 0.8 s
   in no particular function. Also, 33% of the dispatches still carry the whole prompt, although 14% are first calls, and 3.5% of the calls miss in a host's full cache.
 - **The balancer's plan** for 4,000 engines paused its scheduler for up to 0.25 s. Four of the schedulers' six longest pauses were in it.
-- **CPU.** The same load took 58 cores last time. We cannot divide that rise between the machines and the code: on one machine, a full shard took 2.0 cores with 0.5.0 and 1.9 with 95586b0f at the same time,
+- **CPU.** The same load took 58 cores last time. We cannot divide that rise between the machines and the code: on one machine, a full shard took 2.0 cores with 0.5.0 and 1.9 with 6df83a45 at the same time,
   with 13% more in the hosts, 11% more in the scheduler and 22% less in the store. 27 cores are busy at 344 calls/s, and each further call costs 15 ms. [No function dominates](idle-cost.md#a-streamed-call).
 - **Idle.** The gateways take 3.5 cores, against 0.4 for three cells without proxies on one machine: 72 proxies check each of them. The other roles take 5.2.
 
@@ -127,7 +127,7 @@ With the waits for a server, 54,619 calls went without text for over 35 s.
 | Path, p50 / p99, ms | All | plas's own | The result's commit | The relay |
 |---|---|---|---|---|
 | dd1130f4 | 355 / 1,756 | 285 / 1,313 | 109 / 730 | 30 / 377 |
-| b824ea2a, 25 minutes later | 237 / 1,693 | 130 / 1,083 | 44 / 531 | 46 / 683 |
+| ce3f2906, 25 minutes later | 237 / 1,693 | 130 / 1,083 | 44 / 531 | 46 / 683 |
 
 **A primary that is short of CPU time sets every path.** It used about 2 cores at 460 as at 1,070 calls/s, because schedulers commit on a timer. In the first run the hypervisor withheld 1.4 of its 4 cores,
 and 18 processes waited for one. At load 0.33, a commit took 106 ms there, and 5.7 ms on the next primary, with 8 of the 12 schedulers left. The full run gave each member 6 cores.

@@ -12,7 +12,7 @@ One cell at full size, without proxies: 12 schedulers, 12 gateways, 18 hosts, 1,
 | | Hosts | Schedulers | Gateways | Store | Sum |
 |---|---|---|---|---|---|
 | d8e64f20 | 1,605; 1,583; 1,474 | 830; 839; 797 | 180; 181; 171 | 530; 544; 499 | 3,145; 3,147; 2,941 |
-| e2c2a40e | 408; 429; 382 | 373; 402; 366 | 130; 147; 133 | 361; 353; 320 | 1,272; 1,331; 1,201 |
+| e45e55fe | 408; 429; 382 | 373; 402; 366 | 130; 147; 133 | 361; 353; 320 | 1,272; 1,331; 1,201 |
 
 Most of the time went into wakeups with cold caches, and not into the jobs themselves. Each row below is one run, and adds to the rows above it.
 
@@ -49,7 +49,7 @@ up to 1.6 s instead of 0.5, unless a request finds it first, and a scheduler can
 | | Host | Scheduler | Gateway | Store | Sum |
 |---|---|---|---|---|---|
 | 22118884 | 2,601; 2,499; 2,227 | 1,136; 1,271; 1,098 | 2,418; 2,322; 2,025 | 641; 589; 447 | 6,795; 6,682; 5,798 |
-| e2c2a40e | 2,941; 2,778; 2,471 | 1,433; 1,352; 1,112 | 2,490; 2,302; 2,178 | 613; 561; 405 | 7,477; 6,992; 6,166 |
+| e45e55fe | 2,941; 2,778; 2,471 | 1,433; 1,352; 1,112 | 2,490; 2,302; 2,178 | 613; 561; 405 | 7,477; 6,992; 6,166 |
 
 The one large regression was [the bound of recomputes](bugs/recompute-bound-visits-all-requests.md): with it, the host took 1.49 times the time of 0.5.0, and now 1.11 to 1.13. The remaining 5 to 10% has no
 single cause. `list_parts` is 1% of a host, and `Deliveries.select_messages` did not show in a profile. First calls now get frames and commits of their own, and each result waits for a probe.
@@ -77,10 +77,10 @@ Streams of 122 KB through the Messages API at 150 calls/s, with a client and ser
 | | Host | Scheduler | Gateway | Store | Sum |
 |---|---|---|---|---|---|
 | 22118884 | 3,664; 3,623; 3,756 | 1,690; 1,684; 1,766 | 2,746; 2,634; 2,687 | 717; 687; 716 | 8,817; 8,628; 8,926 |
-| 61f5f19f, which has the [bounded collections](event-budgets.md#garbage-collections) | 3,967; 3,937; 4,136 | 1,785; 2,055; 2,086 | 2,810; 2,688; 2,742 | 749; 697; 704 | 9,311; 9,378; 9,667 |
+| 4eb0a47a, which has the [bounded collections](event-budgets.md#garbage-collections) | 3,967; 3,937; 4,136 | 1,785; 2,055; 2,086 | 2,810; 2,688; 2,742 | 749; 697; 704 | 9,311; 9,378; 9,667 |
 | With the changes below | 3,925; 3,866; 3,954 | 2,015; 2,032; 2,027 | 2,847; 2,680; 2,756 | 733; 692; 704 | 9,520; 9,269; 9,440 |
 
-**The target is still missed, by 6 to 8%.** The p99 of the added time to the first token was also above 0.5.0's in each run: 83 to 185 ms for 61f5f19f, against 58 to 131. That was not investigated.
+**The target is still missed, by 6 to 8%.** The p99 of the added time to the first token was also above 0.5.0's in each run: 83 to 185 ms for 4eb0a47a, against 58 to 131. That was not investigated.
 
 | Change | Result |
 |---|---|
