@@ -30,6 +30,7 @@ The entry also said that the service of attempts that were open at the backup is
 |---|---|---|
 | Late requests | Proof | The gateway gets the same bytes at the same time as for a new request, which must take effect. Every delay that it can date is [fixed](late-changes.md#delays-before-the-gateway), apart from a known issue |
 | Lost replies | Proof | A client that lost its result and retries equals one that got it, beside another that retries an equal body. The first needs the stored result, and the second its own sample ([retries-without-ids](retries-without-ids.md#what-cannot-be-known)) |
+| Separate responses | Proof | Two responses use two TCP connections, and the network can delay either after the gateway has written it. Only the receiver can order them, as [the SDK does](bugs/dependent-reply-overtakes-result.md) |
 | An unreachable cell | Failed attempt | If only the silent cell has seen a session or a first attempt, the request equals a new conversation, so both wait or both are diverted ([resends](bugs/diverted-resend-runs-again.md)). 0.4.0 let both wait: 102 of 679 new conversations failed in one outage, against 0 of 672 ([cell-outage](cell-outage.md#results)). Recording each conversation in a majority of cells was not tried; a fleet of two has none in an outage |
 | Names: one namespace | Failed attempt | Replies name a session's first program by the session's ID, so that header is also a valid continuation. With a suffix, `GET` and `DELETE` under every session's ID got 404, and a deletion left the text ([prototype](bugs/session-joins-explicit-program.md)) |
 | Names: expired tombstones | Proof, for a store of steady size | Telling n expired sessions from all new ones takes space in proportion to n. 0.4.0 kept every tombstone, and its store grew for ever ([steady-size](steady-size.md#generated-ids)) |

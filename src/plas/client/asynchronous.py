@@ -17,7 +17,7 @@ from plas.client.connection import parse_endpoint
 from plas.client.errors import ApiError
 from plas.client.models import Call, CallRequest, ClusterInfo, Program, ResultPage
 from plas.client.router import Router
-from plas.client.submissions import OpenSubmissions
+from plas.client.submissions import CallKey, CallOrder
 from plas.protocol.multiplex import CompressedSpan
 
 DEFAULT_URL = "http://127.0.0.1:8000"
@@ -72,7 +72,7 @@ class AsyncClient:
             raise ValueError("api_key contains a control character")
         self._router = Router(endpoints, api_key, tls_context, retry_timeout_s)
         self._encoder = CallEncoder()
-        self._open_submissions = OpenSubmissions()
+        self._order = CallOrder()
         self._tenant = tenant or ""
         self._session_id = ""
         self._model_query = "" if model is None else f"model={_quote_id(model)}"
@@ -126,24 +126,35 @@ class AsyncClient:
             body, span = self._encoder.encode_call(request)
         except (TypeError, ValueError, RecursionError) as error:
             raise _build_encoding_error("request", error) from error
-        submissions, tenant = self._open_submissions, self._tenant
+        order, key = self._order, (self._tenant, program_id, call_id)
+        dependency_ids = [
+            dependency_id
+            for dependency_id in (request.parent, *(request.depends_on or ()))
+            if isinstance(dependency_id, str) and dependency_id != call_id
+        ]
         earlier_dependencies = {
             dependency_id: futures
-            for dependency_id in (request.parent, *(request.depends_on or ()))
-            if isinstance(dependency_id, str)
-            and (futures := submissions.list_end_futures((tenant, program_id, dependency_id)))
+            for dependency_id in dependency_ids
+            if (futures := order.list_end_futures((self._tenant, program_id, dependency_id)))
         }
         send = partial(self._request, "PUT", program_id, path, body, span, wait_s)
-        with submissions.track_submission((tenant, program_id, call_id)):
+        with order.track_request(key):
             try:
-                return _decode_call(await send())
+                response = await send()
             except ApiError as error:
                 if not earlier_dependencies or error.code not in MISSING_DEPENDENCY_CODES:
                     raise
-            # The call has overtaken a dependency that was resubmitted or redirected.
-            for dependency_id, futures in earlier_dependencies.items():
-                await self._wait_for_admission(program_id, dependency_id, futures)
-            return _decode_call(await send())
+                # The call has overtaken a dependency that was resubmitted or redirected.
+                for dependency_id, futures in earlier_dependencies.items():
+                    await self._wait_for_admission(program_id, dependency_id, futures)
+                response = await send()
+            order.record_dependencies(key, dependency_ids)
+            return await self._deliver_call(key, response)
+
+    async def _deliver_call(self, key: CallKey, response: bytes) -> Call:
+        if (call := _decode_call(response)).is_final:
+            await self._order.wait_for_dependencies(key)
+        return call
 
     async def _wait_for_admission(
         self, program_id: str, call_id: str, end_futures: Collection[asyncio.Future[None]]
@@ -164,26 +175,35 @@ class AsyncClient:
     ) -> Call:
         """Submit a call and return it once it is final."""
         client = self.with_session(session_id) if session_id else self
-        call = await client.submit_call(program_id, call_id, request, POLL_WAIT_S)
-        if call.is_final:
-            return call
-        client = client.with_model(request.model) if request.model else client
-        return await client.wait_for_call(program_id, call_id)
+        with self._order.track_request((self._tenant, program_id, call_id)):
+            call = await client.submit_call(program_id, call_id, request, POLL_WAIT_S)
+            if call.is_final:
+                return call
+            client = client.with_model(request.model) if request.model else client
+            return await client.wait_for_call(program_id, call_id)
 
     async def get_call(self, program_id: str, call_id: str, wait_s: float = 0.0) -> Call:
         path = f"/calls/{_quote_id(call_id)}?wait_s={wait_s:g}"
-        return _decode_call(await self._request("GET", program_id, path, wait_s=wait_s))
+        return await self._request_call("GET", program_id, call_id, path, wait_s)
 
     async def wait_for_call(self, program_id: str, call_id: str) -> Call:
         """Return an admitted call once it is final."""
-        while not (call := await self.get_call(program_id, call_id, POLL_WAIT_S)).is_final:
-            pass
+        with self._order.track_request((self._tenant, program_id, call_id)):
+            while not (call := await self.get_call(program_id, call_id, POLL_WAIT_S)).is_final:
+                pass
         return call
 
     async def cancel_call(self, program_id: str, call_id: str) -> Call:
         """Cancel a call and its dependents. A call that is already final does not change."""
         path = f"/calls/{_quote_id(call_id)}/cancel"
-        return _decode_call(await self._request("POST", program_id, path))
+        return await self._request_call("POST", program_id, call_id, path)
+
+    async def _request_call(
+        self, method: str, program_id: str, call_id: str, path: str, wait_s: float = 0.0
+    ) -> Call:
+        with self._order.track_request(key := (self._tenant, program_id, call_id)):
+            response = await self._request(method, program_id, path, wait_s=wait_s)
+            return await self._deliver_call(key, response)
 
     async def get_results(self, program_id: str, after: int = 0, wait_s: float = 0.0) -> list[Call]:
         """Return one page of the final calls whose sequence number exceeds `after`, in order."""

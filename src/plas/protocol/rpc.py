@@ -33,7 +33,7 @@ NONCE_BYTES = 16
 MAX_FLUSH_BYTES = 4 << 20
 """Further frames are encoded in the next iteration of the event loop."""
 MAX_RECEIVE_S = 0.01
-"""After this time in `on_messages`, further frames wait for the next iteration."""
+"""Each time that `on_messages` has taken this long in total, frames wait for the next iteration."""
 CONGESTION_BYTES = 4 << 20
 
 logger = logging.getLogger(__name__)
