@@ -104,6 +104,19 @@ class StoreStatus(msgspec.Struct, gc=False):
     replication_lag_bytes: int | None = None
     unready_member_count: int | None = None
     """Members of the replicated store that could not take part in a failover now."""
+    node_problems: dict[str, str] = {}
+    """By member, or by "" for the SQLite server, each `ConfigStatus.problem` that is set."""
+    member_versions: dict[str, int] = {}
+    """The protocol version of each member that the primary hears. Version 5 reports none."""
+
+
+class ConfigStatus(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """How a process differs from its configuration file. An empty text means no difference."""
+
+    problem: str = ""
+    """Why it has rejected or ignores the file, or a part of it."""
+    pending_change: str = ""
+    """The changes that wait for its restart."""
 
 
 class FailureSummary(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -336,6 +349,10 @@ class ShardLoad(msgspec.Struct, gc=False):
     """Of the serving engines."""
     failures: dict[str, list[FailureSummary]] = {}
     """By node: the owner and its peers."""
+    node_problems: list[tuple[str, str]] = []
+    """Each running node of the cell that is not healthy, and why."""
+    pending_changes: list[tuple[str, str]] = []
+    """Each node of the cell that has a `ConfigStatus.pending_change`, and that text."""
 
 
 class ShardActivity(msgspec.Struct, gc=False):

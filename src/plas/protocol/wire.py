@@ -10,7 +10,7 @@ from plas.protocol.calls import AnyReply, ProgramRequest
 from plas.protocol.frames import CommandFrame, Hello, ReportFrame
 from plas.protocol.moves import ResizeRequest
 from plas.protocol.slots import SlotMap
-from plas.protocol.statistics import FailureSummary, GetStats
+from plas.protocol.statistics import ConfigStatus, FailureSummary, GetStats
 from plas.protocol.usage import GetUsage, GetUsageHistory, MergeUsage
 
 PeerRole = Literal["gateway", "engine_host", "remote", "scheduler"]
@@ -80,6 +80,10 @@ class Ping(Message):
     is_gateway: bool = False
     """Commands and starting schedulers have the role `remote` too, but serve no client."""
     failures: list[FailureSummary] = []
+    config_status: ConfigStatus = ConfigStatus()
+    schedulers: dict[str, ConfigStatus] | None = None
+    """By advertised address, the schedulers that this node hears, which do not hear each other.
+    None if it is not known yet, or the cell is not the node's own."""
 
 
 class WatchConnection(Message):
@@ -122,6 +126,9 @@ class Announcement(Message):
     """The clock of its shards, in wall seconds."""
     diversion_s: float = 0.0
     """For this many more wall seconds, gateways must search for its shards' diverted programs."""
+    address: str = ""
+    """The sender's own one among `scheduler_addresses`."""
+    config_status: ConfigStatus = ConfigStatus()
 
 
 ShardRequest = ProgramRequest | GetStats | GetUsage | GetUsageHistory | MergeUsage | ResizeRequest

@@ -107,6 +107,10 @@ class MemberStatus(msgspec.Struct, frozen=True):
     """Set if the last run of PostgreSQL that replicated ended as a primary with a sole standby."""
     has_pending_restart: bool = False
     """PostgreSQL is about to restart, to lower its `limits`."""
+    config_problem: str = ""
+    """Its `ConfigStatus.problem`."""
+    protocol_version: int = 0
+    """0 stands for version 5."""
 
 
 def _list_synchronous(primary: MemberStatus, peers: list[MemberStatus]) -> list[MemberStatus]:
