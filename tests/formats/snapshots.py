@@ -26,14 +26,28 @@ DROPPABLE_FIELDS = {
     "protocol.Ping.09": "without it, the status omits contained failures",
     "protocol.FailureSummary": "without it, the status omits contained failures",
     **dict.fromkeys(
-        ["protocol.ConfigStatus", "protocol.Ping.10", "protocol.Ping.11"]
-        + ["protocol.Announcement.11", "protocol.Announcement.12"]
-        + ["protocol.ShardLoad.node_problems", "protocol.ShardLoad.pending_changes"]
-        + ["protocol.StoreStatus.node_problems", "protocol.StoreStatus.member_versions"]
-        + ["deploy.MemberStatus.config_problem", "deploy.MemberStatus.protocol_version"],
+        [
+            "protocol.ConfigStatus",
+            "protocol.Ping.10",
+            "protocol.Ping.11",
+            "protocol.Announcement.11",
+            "protocol.Announcement.12",
+            "protocol.ShardLoad.node_problems",
+            "protocol.ShardLoad.pending_changes",
+            "protocol.StoreStatus.node_problems",
+            "protocol.StoreStatus.member_versions",
+            "deploy.MemberStatus.config_problem",
+            "deploy.MemberStatus.protocol_version",
+        ],
         "without it, the status omits that problem of a node",
     ),
     "protocol.AttachedEngine.08": "without it, the server counts as one with the longest context",
+    **dict.fromkeys(
+        ["protocol.EngineSpec.15", "protocol.AttachedEngine.09", "protocol.ModelSummary.05"],
+        "without it, placement ignores the capabilities of servers",
+    ),
+    "protocol.Sampling.17": "without it, a server that lacks a tool parser returns the call",
+    "protocol.ShardLoad.setup_errors": "without it, the status omits them",
     "protocol.Dispatch.24": "a host that lacks it does not check the model",
     "protocol.Dispatch.25": "without it, a short server can end the output at its context",
     **dict.fromkeys(

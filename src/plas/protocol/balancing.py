@@ -25,6 +25,7 @@ class AttachedEngine(msgspec.Struct, array_like=True, gc=False):
     variants: tuple[str, ...] = ()
     is_context_assumed: bool = False
     """The server states no context length, so it can be shorter than `context_tokens`."""
+    missing_capabilities: tuple[str, ...] = ()
 
 
 class PoolReport(msgspec.Struct, array_like=True, gc=False):
@@ -76,6 +77,8 @@ class ModelSummary(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """For each variant that they list, the longest context among the engines that do."""
     former_variants: dict[str, float] = {}
     """Those of all `PoolReport`s, which a shard that a resize has added cannot know otherwise."""
+    capabilities: tuple[str, ...] = ()
+    """Those that at least one of the engines has."""
 
 
 class BalancerReply(Message):

@@ -45,6 +45,8 @@ class EngineSpec(msgspec.Struct, array_like=True, gc=False):
     """The further names that a real server lists, such as those of LoRA adapters."""
     tiers: TierEstimate = NO_TIERS
     """What the adapter has measured on a real server, whose `host_tier` is None."""
+    missing_capabilities: dict[str, str] = {}
+    """By each capability that a real server lacks, a message with its URL and the remedy."""
 
 
 class Command(Message):

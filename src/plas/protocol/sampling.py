@@ -43,6 +43,8 @@ class Sampling(msgspec.Struct, array_like=True, gc=False):
     """`options` ask for log probabilities or token IDs, which only real servers have."""
     is_text_completion: bool = False
     """The messages are those of `split_prompt`, and a real server applies no chat template."""
+    offers_tools: bool = False
+    """The prompt has tool definitions. If a gateway cannot tell, a host reports it to the shard."""
 
     def get_context_limit(self, current_tokens: int) -> int:
         """Return the call's limit, which a reload to `current_tokens` does not change."""
