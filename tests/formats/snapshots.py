@@ -47,7 +47,6 @@ DROPPABLE_FIELDS = {
         "without it, placement ignores the capabilities of servers",
     ),
     "protocol.Sampling.17": "without it, a server that lacks a tool parser returns the call",
-    "protocol.ShardLoad.setup_errors": "without it, the status omits them",
     "protocol.Dispatch.24": "a host that lacks it does not check the model",
     "protocol.Dispatch.25": "without it, a short server can end the output at its context",
     **dict.fromkeys(

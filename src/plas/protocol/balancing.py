@@ -77,8 +77,8 @@ class ModelSummary(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """For each variant that they list, the longest context among the engines that do."""
     former_variants: dict[str, float] = {}
     """Those of all `PoolReport`s, which a shard that a resize has added cannot know otherwise."""
-    capabilities: tuple[str, ...] = ()
-    """Those that at least one of the engines has."""
+    capabilities: dict[str, int] = {}
+    """For each capability that they have, the longest context among the engines that do."""
 
 
 class BalancerReply(Message):

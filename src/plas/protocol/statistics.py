@@ -353,8 +353,6 @@ class ShardLoad(msgspec.Struct, gc=False):
     """Each running node of the cell that is not healthy, and why."""
     pending_changes: list[tuple[str, str]] = []
     """Each node of the cell that has a `ConfigStatus.pending_change`, and that text."""
-    setup_errors: list[str] = []
-    """A message for each server that lacks a needed capability, and each duplicate host name."""
 
 
 class ShardActivity(msgspec.Struct, gc=False):
