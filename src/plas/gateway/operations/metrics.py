@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterator
 from itertools import accumulate
 from typing import get_args
 
-import msgspec
 from prometheus_client import ProcessCollector, generate_latest
 from prometheus_client.core import (
     CounterMetricFamily,
@@ -151,9 +150,10 @@ def _list_cell_gauges(shards: list[ObservedShard]) -> list[tuple[str, str, int |
             ("max_node_version", "Protocol version of the cell's newest node", max(versions)),
         ]
     if store := next((item.load.store for item in list_answers(shards) if item.load.store), None):
-        for field, value in msgspec.structs.asdict(store).items():
+        for field, description in STORE_GAUGES.items():
             # Prometheus reserves the suffix `_count` for histograms.
-            gauges.append((f"store_{field.replace('_count', 's')}", STORE_GAUGES[field], value))
+            name = f"store_{field.replace('_count', 's')}"
+            gauges.append((name, description, getattr(store, field)))
     return gauges
 
 
