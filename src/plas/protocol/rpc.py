@@ -283,7 +283,11 @@ class Connection(asyncio.Protocol):
             ):
                 self._fail_handshake(conflict)
             elif self.peer_versions is None or layout != self._credentials.layout.encode():
-                self._fail_handshake(f"peer has {layout!r}, expected {self._credentials.layout!r}")
+                self._fail_handshake(
+                    f"peer has {layout!r}, expected {self._credentials.layout!r}; all nodes need "
+                    "the same `fleet_id`, `shard_count` and `initial_cell_count`, which is the "
+                    "number of listed cells unless it is set"
+                )
             else:
                 self._write_frame(self._sign(self._is_server, self._peer_nonce + self._nonce))
         elif hmac.compare_digest(
