@@ -8,10 +8,10 @@ from collections.abc import Callable, Iterator
 from plas.gateway.pending import Operation, ShardQueue, Usage
 from plas.protocol.calls import AnyReply
 from plas.protocol.frames import CommandFrame
-from plas.protocol.slots import SlotMapCache
+from plas.protocol.slots import ShardAddress, SlotMapCache
 from plas.protocol.wire import PeerRole
 from plas.runtime.config import ClusterConfig
-from plas.runtime.directory import Directory, MapRequest
+from plas.runtime.directory import Directory, MapRequest, Owner
 from plas.runtime.models import is_config_applied
 from plas.runtime.supervision import start_background_task
 from plas.runtime.timers import sleep_aligned
@@ -59,7 +59,8 @@ class CellLinks:
     ) -> None:
         self.config = config
         self.own_cell = own_cell
-        """The first remaining cell, once a resize has removed the configured one."""
+        """The first remaining cell, while the fleet has removed the configured one."""
+        self._configured_cell = own_cell
         self._own_role = own_role
         self._accepts_requests = own_role == "gateway"
         self._slot_maps = slot_maps
@@ -79,6 +80,13 @@ class CellLinks:
             link.task = start_background_task(link.directory.run_remote)
         link.is_recently_used = True
         return link
+
+    def list_holders(self, tenant: str, program_id: str) -> dict[ShardAddress, Owner]:
+        """Return the shard of the program's slot, and then those from which that is moving."""
+        slot_map = self._slot_maps.current
+        slot = slot_map.compute_slot(tenant, program_id)
+        shards = (item.get_shard(slot) for item in slot_map.list_assignments())
+        return {shard: self.use_link(shard[0]).directory.get_owner(shard[1]) for shard in shards}
 
     def list_cells_with_diversions(self) -> list[int]:
         """Return the cells that have announced recent calls of diverted programs."""
@@ -107,12 +115,11 @@ class CellLinks:
 
     def close_removed_links(self) -> None:
         cells = self._slot_maps.current.cells
-        if self.own_cell in cells:
+        if self._configured_cell in cells:
             self._has_joined = True
-        elif self._has_joined:
-            self.own_link.directory.role = "remote"
-            self.own_cell, self.own_link = min(cells), self.use_link(min(cells))
-            self.own_link.directory.role = self._own_role
+            self._join_cell(self._configured_cell)
+        elif self._has_joined and self.own_cell not in cells:
+            self._join_cell(min(cells))
         for cell in self._links.keys() - cells.keys():
             if task := self._links[cell].task:
                 task.cancel()
@@ -131,6 +138,11 @@ class CellLinks:
             for task in tasks:
                 task.cancel()
             await asyncio.wait(tasks)
+
+    def _join_cell(self, cell: int) -> None:
+        self.own_link.directory.role = "remote"
+        self.own_cell, self.own_link = cell, self.use_link(cell)
+        self.own_link.directory.role = self._own_role
 
     def _build_link(self, cell: int) -> CellLink:
         def report_owner_change(shard: int) -> None:

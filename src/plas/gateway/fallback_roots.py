@@ -15,11 +15,15 @@ from xxhash import xxh3_64_hexdigest
 from plas.gateway.identifiers import DERIVED_ID_PREFIX
 from plas.gateway.owners import Owners
 from plas.protocol.routing import locate_program
-from plas.protocol.slots import SlotMap
+from plas.protocol.slots import SLOTS_PER_INITIAL_SHARD, ShardAddress, SlotMap
 from plas.runtime.directory import Owner
 
 FALLBACK_ROOT_COUNT = 4
 """The first is in another cell than its root until a resize, after which any of them can be."""
+CANDIDATE_ROOT_COUNT = 16
+"""The remaining roots up to this count are the candidates for two further fallback roots."""
+FURTHER_ROOTS_VERSION = 6
+"""The first fleet version whose gateways all search the further fallback roots."""
 OUTAGE_TIMEOUT_S = 6.0
 """A shard without an owner or a store for this long is out. A failover takes about 4 s."""
 CONNECT_TIMEOUT_S = 1.0
@@ -28,19 +32,35 @@ POLL_INTERVAL_S = 0.02
 
 
 class Location(NamedTuple):
+    """The shards that a new call of `root` needs: that of its slot, and a moving slot's sources."""
+
     root: str
-    cell: int
-    owner: Owner
+    holders: dict[ShardAddress, Owner]
+
+    def list_cells(self) -> list[int]:
+        return [cell for cell, _ in self.holders]
+
+    def list_lost_cells(self) -> list[int]:
+        return [cell for (cell, _), owner in self.holders.items() if owner.lost_at is not None]
+
+    def get_loss_time(self) -> float | None:
+        """Return the earliest `Owner.lost_at`."""
+        times = [owner.lost_at for owner in self.holders.values() if owner.lost_at is not None]
+        return min(times) if times else None
+
+    def get_return_time(self) -> float:
+        return max(owner.returned_at for owner in self.holders.values())
 
     def is_available(self) -> bool:
-        return self.owner.lost_at is None
+        return self.get_loss_time() is None
 
     def is_lost_for(self, duration_s: float) -> bool:
-        lost_at = self.owner.lost_at
+        lost_at = self.get_loss_time()
         return lost_at is not None and time.monotonic() - lost_at >= duration_s
 
     def is_connecting(self) -> bool:
-        return not (self.owner.epoch or self.is_lost_for(CONNECT_TIMEOUT_S))
+        was_heard = all(owner.epoch for owner in self.holders.values())
+        return not (was_heard or self.is_lost_for(CONNECT_TIMEOUT_S))
 
     def is_failing_over(self) -> bool:
         return not (self.is_available() or self.is_lost_for(OUTAGE_TIMEOUT_S))
@@ -61,17 +81,29 @@ def derive_fallback_roots(
     return list(itertools.islice(filter(is_in_other_cell, roots), count))
 
 
+def list_fallback_roots(slot_map: SlotMap, tenant: str, root: str) -> list[str]:
+    """Return those that can be in use. A resize only appends to the result.
+
+    A shard that gives up slots keeps its first ones, so the two further roots rarely share a cell.
+    """
+    if not (slot_map.resize or slot_map.resized_slot_count):
+        return derive_fallback_roots(slot_map, tenant, root, 1)
+    roots = derive_fallback_roots(slot_map, tenant, root, CANDIDATE_ROOT_COUNT)
+    candidates = sorted(
+        roots[FALLBACK_ROOT_COUNT:],
+        key=lambda item: slot_map.compute_slot(tenant, item) % SLOTS_PER_INITIAL_SHARD,
+    )
+    return [*roots[:FALLBACK_ROOT_COUNT], candidates[0], candidates[-1]]
+
+
 def list_locations(owners: Owners, tenant: str, root: str) -> list[Location]:
     """Return the location of `root`, and then those of the fallback roots that can be in use."""
-    slot_map = owners.slot_map
-    count = FALLBACK_ROOT_COUNT if slot_map.resize or slot_map.resized_slot_count else 1
-    roots = (root, *derive_fallback_roots(slot_map, tenant, root, count))
+    roots = (root, *list_fallback_roots(owners.slot_map, tenant, root))
     return [locate_root(owners, tenant, item) for item in roots]
 
 
 def locate_root(owners: Owners, tenant: str, root: str) -> Location:
-    cell, shard = owners.slot_map.locate_program(tenant, root)
-    return Location(root, cell, owners.cells.use_link(cell).directory.get_owner(shard))
+    return Location(root, owners.cells.list_holders(tenant, root))
 
 
 async def wait_while(condition: Callable[[], bool]) -> None:

@@ -101,7 +101,9 @@ class Owners:
         """
         operation.fallback_id = ""
         if session_hash and isinstance(request, Request):
-            request, operation.fallback_id = apply_session(request, session_hash)
+            request, operation.fallback_id = apply_session(
+                request, session_hash, self.cells, self.slot_map.get_fleet_version()
+            )
             cell = self.locate(request)
         link, settings = self.cells.use_link(cell), self.settings
         queue = link.get_queue(request.shard)

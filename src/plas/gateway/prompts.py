@@ -123,6 +123,8 @@ class CallInput(msgspec.Struct, gc=False):
     """The prompt can end with a completed output, which a server must not continue by default."""
     last_output: ChatMessage | None = None
     """`build_submit` sets this to the last assistant message."""
+    ends_with_output: bool = False
+    """`build_submit` sets this if `last_output` is the last message."""
     hashed_keys: PromptKeys | None = None
     """`build_submit` sets this to the keys that the hashes cover."""
     has_unrestored_id: bool = False
@@ -373,7 +375,7 @@ def _encode_content(
     list_tools = _ToolNames(messages, call.tools_message).get_index
     for index, message in enumerate(messages):
         if message.role == "assistant":
-            call.last_output = message
+            call.last_output, call.ends_with_output = message, index == len(messages) - 1
         elif message.role == TOOLS_ROLE:  # A host would take it for the request's tools.
             raise build_request_error(f"the `role` {TOOLS_ROLE!r} is invalid; a result has 'tool'")
         if message.tool_calls or message.tool_call_id:

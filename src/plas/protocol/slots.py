@@ -18,6 +18,8 @@ from plas.protocol.settings import Limits
 from plas.protocol.versions import MIN_PROTOCOL_VERSION
 
 SLOTS_PER_INITIAL_SHARD = 1 << 16
+FIRST_INITIALIZED_VERSION = 5
+"""That of release 0.5.0, which has introduced `plas init` and `SlotMap.fleet_version`."""
 
 ShardAddress = tuple[int, int]
 """The index of a cell, and of a shard in that cell."""
@@ -109,7 +111,7 @@ class SlotMap(Message):
     fleet_version: int = 0
     """Set by `plas init` and `plas upgrade --finalize`. Read it with `get_fleet_version`."""
     initial_fleet_version: int = 0
-    """The `fleet_version` that `plas init` has set, or 0 if the fleet began before version 6."""
+    """0 until release 0.6.0 has set it. Read it with `get_initial_fleet_version`."""
 
     def get_fleet_version(self) -> int:
         """Return the protocol version whose formats the fleet writes.
@@ -118,6 +120,18 @@ class SlotMap(Message):
         schema to that of `MIN_PROTOCOL_VERSION`, and leaves the map.
         """
         return max(self.fleet_version, MIN_PROTOCOL_VERSION)
+
+    def get_initial_fleet_version(self) -> int:
+        """Return the version with which the fleet began, or 4 for any before `plas init` existed.
+
+        Release 0.5.0 has set `fleet_version` only in a new fleet.
+        """
+        has_init = self.fleet_version == FIRST_INITIALIZED_VERSION
+        return self.initial_fleet_version or FIRST_INITIALIZED_VERSION - (0 if has_init else 1)
+
+    def may_have_legacy_calls(self) -> bool:
+        """Return whether a release before 0.5.0 can have stored calls in the fleet."""
+        return self.get_initial_fleet_version() < FIRST_INITIALIZED_VERSION
 
     def get_source(self) -> Assignment:
         """Return the assignment before the open resize, or else the current one."""

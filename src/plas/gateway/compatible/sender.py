@@ -22,7 +22,7 @@ from plas.gateway.compatible.requests import (
 )
 from plas.gateway.compatible.volatility import RetainedBody, can_keep_body
 from plas.gateway.context import Gateway
-from plas.gateway.fallback_roots import OUTAGE_TIMEOUT_S, Location, derive_fallback_roots
+from plas.gateway.fallback_roots import OUTAGE_TIMEOUT_S, Location, list_fallback_roots
 from plas.gateway.http.exchange import Exchange, HttpError, convert_exception
 from plas.gateway.identifiers import (
     CALL_ID_HEADERS,
@@ -130,7 +130,7 @@ class CompletionSender(CallSender):
         root, slot_map = get_root(program_id), self.gateway.owners.slot_map
         if self.session is None or root == self.session.root:
             return False
-        return root in derive_fallback_roots(slot_map, self.tenant, self.session.root)
+        return root in list_fallback_roots(slot_map, self.tenant, self.session.root)
 
     def translate(
         self,
@@ -296,6 +296,9 @@ class CompletionSender(CallSender):
         owners, session_hash = self.gateway.owners, ""
         if not self.is_inferred:
             session_hash = find_session_hash(self.headers, self.tenant, request.program_id)
+        if session_hash and self.identity.parent and type(request) is Submit:
+            # A lookup, and a copy of the parent's prompt, do not name the parent themselves.
+            request = replace(request, requires_program=True)
         cell = owners.locate(request)
         buffered_bytes = max(len(self.body), self.copied_bytes)
         owners.start(operation, cell, request, inf, buffered_bytes, on_error, session_hash)

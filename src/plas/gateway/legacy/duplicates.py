@@ -15,8 +15,9 @@ REUSE_CODES = ("call_id_reused", "program_deleted")
 
 def deliver_duplicate_call(sender: CompletionSender, program_ids: Iterable[str]) -> Steps[None]:
     """Deliver the call of any model that the request repeats, or else return."""
-    models = sender.gateway.owners.slot_map.model_table.models
-    if len(models) < 2 or not sender.is_inferred:
+    slot_map = sender.gateway.owners.slot_map
+    models = slot_map.model_table.models
+    if len(models) < 2 or not (sender.is_inferred and slot_map.may_have_legacy_calls()):
         return
     if any(model.name == sender.model_name for model in models):
         return  # The shard has preferred that model's call.

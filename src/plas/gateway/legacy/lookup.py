@@ -40,6 +40,8 @@ def deliver_legacy_call(
         if sender.identify() and (yield from _is_repeat(sender, call)):
             yield from sender.deliver(call)
     elif isinstance(sender, CompletionSender) and sender.is_inferred:
+        if not sender.gateway.owners.slot_map.may_have_legacy_calls():
+            return
         if sender.identity.parent is not None:
             yield from _search_parent_program(sender)
             return

@@ -99,8 +99,9 @@ class Submission(CompletionSender):
         elif self.has_generated_id and (submit.root_version or submit.requires_program):
             yield from self._probe_former_root(request, submit)
         if self._can_be_diverted(request, submit):
-            has_history, probe = request.call.last_output is not None, partial(self._probe, request)
-            submit = yield from Diversion(self, submit, has_history, probe).select_submit()
+            probe = partial(self._probe, request)
+            diversion = Diversion(self, request.call, submit, probe, self._add_whole_prompt)
+            submit = yield from diversion.select_submit()
         yield from self._submit(request, submit)
 
     def _can_be_diverted(self, request: CompletionRequest, submit: Submit) -> bool:
@@ -144,7 +145,7 @@ class Submission(CompletionSender):
 
     def _has_former_keys(self) -> bool:
         """Return whether the fleet can have calls with other keys than those of this request."""
-        initial_version = self.gateway.owners.slot_map.initial_fleet_version
+        initial_version = self.gateway.owners.slot_map.get_initial_fleet_version()
         return initial_version < CANONICAL_KEY_VERSION <= self.root_version
 
     def _list_program_ids(self) -> list[str]:
@@ -164,7 +165,7 @@ class Submission(CompletionSender):
 
     def _list_root_versions(self) -> tuple[int, ...]:
         """Return the fleet versions by whose roots the fleet can have stored calls."""
-        if self.gateway.owners.slot_map.initial_fleet_version >= CANONICAL_KEY_VERSION:
+        if self.gateway.owners.slot_map.get_initial_fleet_version() >= CANONICAL_KEY_VERSION:
             return (CANONICAL_KEY_VERSION,)
         return CANONICAL_KEY_VERSION - 1, CANONICAL_KEY_VERSION
 

@@ -12,9 +12,17 @@ from functools import partial
 from msgspec.structs import replace
 
 from plas.gateway.compatible.sender import CompletionSender
-from plas.gateway.fallback_roots import OUTAGE_TIMEOUT_S, Location, list_locations, wait_while
+from plas.gateway.fallback_roots import (
+    FALLBACK_ROOT_COUNT,
+    FURTHER_ROOTS_VERSION,
+    OUTAGE_TIMEOUT_S,
+    Location,
+    list_locations,
+    wait_while,
+)
 from plas.gateway.http.socket_exchange import PROXY_REQUEST_TIME_HEADER
 from plas.gateway.identifiers import bind_call_id
+from plas.gateway.prompts import CallInput
 from plas.gateway.steps import Steps
 from plas.protocol.call_keys import build_successor_id, get_root
 from plas.protocol.calls import Submit
@@ -33,7 +41,7 @@ MAX_FIRST_SEND_AGE_S = 2.0
 
 def _has_arrived_in_outage(home: Location, arrived_at: float | None) -> bool:
     """Return whether `home` is out, and cannot have admitted an earlier attempt of the request."""
-    lost_at = home.owner.lost_at
+    lost_at = home.get_loss_time()
     if lost_at is None or arrived_at is None:
         return False
     return arrived_at > lost_at and home.is_lost_for(OUTAGE_TIMEOUT_S)
@@ -41,20 +49,35 @@ def _has_arrived_in_outage(home: Location, arrived_at: float | None) -> bool:
 
 def _was_heard_after_return(fallback: Location, home: Location) -> bool:
     """Return whether the lost `fallback` has announced all that it took from `home`."""
-    return (fallback.owner.lost_at or 0.0) > home.owner.returned_at + 2 * OUTAGE_TIMEOUT_S
+    return (fallback.get_loss_time() or 0.0) > home.get_return_time() + 2 * OUTAGE_TIMEOUT_S
+
+
+def _can_continue_program(call: CallInput, submit: Submit) -> bool:
+    """Return false unless `call` has a history whose last reply has left its program active.
+
+    A reply without tool calls ends a program whose requests have `ends_program`.
+    """
+    if (output := call.last_output) is None:
+        return False
+    return bool(output.tool_calls) or call.ends_with_output or not submit.ends_program
 
 
 class Diversion:
     def __init__(
-        self, sender: CompletionSender, submit: Submit, has_history: bool, probe: Probe
+        self,
+        sender: CompletionSender,
+        call: CallInput,
+        submit: Submit,
+        probe: Probe,
+        add_whole_prompt: Callable[[Submit], Steps[Submit]],
     ) -> None:
         self._sender = sender
         self._submit = submit
-        self._has_history = has_history
+        self._has_history = call.last_output is not None
         self._probe = probe
-        self._is_new = not (
-            has_history or submit.is_retry or (sender.session and sender.session.is_subagent)
-        )
+        self._add_whole_prompt = add_whole_prompt
+        is_subagent = sender.session is not None and sender.session.is_subagent
+        self._is_new = not (_can_continue_program(call, submit) or submit.is_retry or is_subagent)
 
     def select_submit(self) -> Steps[Submit]:
         """Deliver the call if a probe finds its program. Otherwise return what starts one."""
@@ -65,7 +88,7 @@ class Diversion:
         available = [item for item in fallbacks if item.is_available()]
         is_settled = self._is_new or len(available) == len(fallbacks)
         # A paused gateway can read a follow-up before the announcement of its diverted program.
-        is_settled &= not owners.cells.use_link(home.cell).directory.has_paused()
+        is_settled &= not owners.cells.use_link(home.list_cells()[0]).directory.has_paused()
         if is_settled and home.is_available() and not owners.cells.list_cells_with_diversions():
             return submit
         arrived_at = self._find_arrival_time()
@@ -73,10 +96,12 @@ class Diversion:
             yield from self._probe_before_home(available)
         elif self._can_repeat_diverted_call(home, arrived_at):
             yield from self._probe_fallbacks(available, alias=b"")
-        target = next((item for item in available if item.cell != home.cell), None)
+        target = self._select_target(home, fallbacks)
         # The gateway of an earlier attempt can have reached the shard that is out for this one.
         is_recent = (arrived_at or 0) > sender.exchange.started_at - MAX_FIRST_SEND_AGE_S
         if target and self._is_new and is_recent and _has_arrived_in_outage(home, arrived_at):
+            if submit.base_key:  # The base of a new turn is in another program.
+                self._submit = yield from self._add_whole_prompt(self._restore())
             return self._divert(target)
         if submit.alias or submit.is_retry:
             missed_id = yield from self._probe(self._restore(), False)
@@ -86,11 +111,18 @@ class Diversion:
             yield from self._probe_fallbacks(available, submit.alias)
         return self._restore()
 
+    def _select_target(self, home: Location, fallbacks: list[Location]) -> Location | None:
+        if self._sender.gateway.owners.slot_map.get_fleet_version() < FURTHER_ROOTS_VERSION:
+            fallbacks = fallbacks[:FALLBACK_ROOT_COUNT]
+        lost_cells = set(home.list_lost_cells())
+        available = filter(Location.is_available, fallbacks)
+        return next((item for item in available if lost_cells.isdisjoint(item.list_cells())), None)
+
     def _can_repeat_diverted_call(self, home: Location, arrived_at: float | None) -> bool:
         """A proxy's first gateway can have diverted the call, although this one reaches `home`."""
         if self._submit.is_retry or (self._is_new and not self._submit.is_first_send):
             return True
-        return (arrived_at or 0) < home.owner.returned_at + REPEAT_WINDOW_S
+        return (arrived_at or 0) < home.get_return_time() + REPEAT_WINDOW_S
 
     def _wait_while(self, condition: Callable[[], bool]) -> Steps[None]:
         if condition():
@@ -114,7 +146,7 @@ class Diversion:
             item
             for item in fallbacks
             if item.is_available()
-            or item.cell in cells
+            or any(cell in cells for cell in item.list_lost_cells())
             or (is_retry and not _was_heard_after_return(item, home))
         ]
 

@@ -150,6 +150,8 @@ class RequestHandler:
         elif _repeats_expired_call(program, request, is_root_outdated):
             raise RequestError("program_deleted", describe_expired_call(request.call_id))
         elif request.is_lookup:
+            if SESSION_SEPARATOR in request.program_id:  # The gateway can have guessed that ID.
+                submission.check_required_program(target, request)
             raise _build_unknown_call_error(target, request.call_id)
         elif request.retry_key and self._held_retries.hold_retry(peer, request):
             return

@@ -174,6 +174,11 @@ def _describe_long_conversation(text_bytes: int) -> str:
     )
 
 
+def check_required_program(program: Program, request: Submit) -> None:
+    if request.requires_program and not (program.record.call_count or program.is_deleted):
+        raise RequestError("program_not_found", f"program {program.program_id!r} is unknown")
+
+
 def find_program_error(program: Program, request: Submit, limits: Limits) -> RequestError | None:
     """Return the error for a new call if `program` has ended or is full."""
     if program.record.is_finished or (program.record.has_ended and request.is_inferred):
