@@ -157,3 +157,66 @@ def test_etcd_that_cannot_resume_rejoins_if_only_a_link_is_cut():
         cluster.cut_links.clear()
 
     run_in_virtual_time(cluster.run(crash_etcd))
+
+
+def fill_disk(member, stops_etcd):
+    """Its statuses continue, and its supervisor keeps trying to start etcd."""
+    member._context.is_disk_full = lambda: True
+    for task in (member.task, *member._patroni_tasks):
+        task.cancel()
+    member.database.stop_server()
+    if stops_etcd:
+        crash_etcd_at_each_start(member.etcd)
+
+
+def crash_etcd_at_each_start(etcd):
+    watch_quorum = etcd._watch_quorum
+
+    async def crash_at_start(process):
+        etcd.crash()
+        await watch_quorum(process)
+
+    etcd._watch_quorum = crash_at_start
+    etcd.crash()
+
+
+@pytest.mark.parametrize("stops_etcd", [False, True])
+@pytest.mark.parametrize("fault", ["restart", "etcd crash"])
+@pytest.mark.parametrize("names", ["ab", "ba"])
+def test_commits_continue_beside_a_member_with_a_full_disk(names, fault, stops_etcd):
+    cluster = SimulatedCluster(0)
+    full = cluster.members["c"]
+
+    async def inject_faults():
+        fill_disk(full, stops_etcd)
+        for member in map(cluster.members.get, names):
+            await asyncio.sleep(30)
+            if fault == "restart":
+                await member.stop()
+                member.start()
+            else:
+                member.etcd.crash()
+            await assert_commits_continue(cluster, after_s=30)
+        cluster.max_lag_record_count = 100
+        full.kill()
+        full.start()
+
+    run_in_virtual_time(cluster.run(inject_faults))
+
+
+async def fill_disk_among_other_faults(cluster):
+    async def fill_and_free_disk():
+        await asyncio.sleep(cluster.rng.uniform(0, 10))
+        if (member := cluster.members[cluster.rng.choice("abc")]).task is None:
+            return
+        context = member._context
+        context.is_disk_full = lambda: True
+        await asyncio.sleep(cluster.rng.uniform(1, 25))
+        context.is_disk_full = lambda: False
+
+    await asyncio.gather(crash_etcd_among_other_faults(cluster), fill_and_free_disk())
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_commits_survive_a_full_disk_among_random_faults(seed):
+    assert find_violation(seed, fill_disk_among_other_faults) is None

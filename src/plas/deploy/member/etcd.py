@@ -96,7 +96,7 @@ class EtcdMember:
         self.status.has_quorum = False
         earlier_statuses = self._peers.get_statuses()  # A peer can have gone silent just now.
         await wait_until(lambda: self._peers.are_superseded(earlier_statuses))
-        while self._compute_bootstrap_token() is None:
+        while any(self._peers.is_lost(peer.name) for peer in self._context.peers):
             await asyncio.sleep(CHECK_INTERVAL_S)
             if not self._context.is_disk_full():
                 self._resumed_session_id = self.status.session_id
@@ -104,6 +104,8 @@ class EtcdMember:
         raise MemberError("etcd has crashed; see logs/etcd.log")
 
     async def _wait_for_admission(self) -> None:
+        # A member that is added and then cannot start would take the quorum from a single peer.
+        await wait_until(lambda: not self._context.is_disk_full())
         while True:
             token = self._compute_bootstrap_token()
             peers = self._peers.get_statuses()

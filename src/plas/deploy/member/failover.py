@@ -28,6 +28,7 @@ from plas.deploy.member.status import (
     SoleStandby,
     summarize_store,
 )
+from plas.protocol.versions import PROTOCOL_VERSION
 
 # Counted in ticks, so that a pause of this process does not look like a lost primary.
 FAILOVER_TICKS = 20
@@ -77,6 +78,7 @@ class Failover:
         self._former_sole_standby: SoleStandby | None = None
         self._has_replicated = False
         """A status of this run of PostgreSQL has shown it streaming, or as a primary."""
+        self.config_problem = ""
         self.has_pending_restart = False
         self.is_primary_restarting = False
         """While this is set, the standbys hold no election."""
@@ -240,6 +242,8 @@ class Failover:
             has_damaged_data=self._has_damaged_data,
             former_sole_standby=self._former_sole_standby,
             has_pending_restart=self.has_pending_restart,
+            config_problem=self.config_problem,
+            protocol_version=PROTOCOL_VERSION,
             is_promoting=self._promoting_ticks > 0 or self.is_primary_restarting,
             lacks_primary=(
                 self._primary_age_ticks >= FAILOVER_TICKS
@@ -325,7 +329,7 @@ class Failover:
     def _remove_lost_standby(self) -> None:
         """Leave a sole standby, so that no election after a crash needs the lost one."""
         names = self._standby_session_ids
-        lost_names = [name for name in names if not self._peers.is_reachable(name)]
+        lost_names = [name for name in names if self._peers.is_lost(name)]
         if len(lost_names) < len(names):
             for name in set(lost_names).difference(self.status.database.connected_names):
                 del names[name]

@@ -32,22 +32,25 @@ class LimitUpdater:
 
     async def run(self) -> None:
         """Restart PostgreSQL at most once, so that a value which Patroni rejects causes no loop."""
-        failover, is_patroni_busy = self._failover, True
-        while is_patroni_busy:
+        failover, must_repeat = self._failover, True
+        while must_repeat:
             await wait_until(self._check_restart)
             failover.is_primary_restarting = failover.status.database.state == "primary"
             reply = await self._request_restart()
             failover.is_primary_restarting = False
-            if is_patroni_busy := "already in progress" in reply:
+            if must_repeat := reply is None or "already in progress" in reply:
                 await asyncio.sleep(RETRY_DELAY_S)
         failover.has_pending_restart = False
         logger.warning("restart of PostgreSQL for lower `postgres_parameters`: %s", reply)
 
-    async def _request_restart(self) -> str:
+    async def _request_restart(self) -> str | None:
+        """Return None if Patroni has not got the request, as while it starts."""
         port = self._context.member.patroni_port
         try:
             async with create_http_client(self._context, port, RESTART_TIMEOUT_S) as client:
                 return (await client.post("/restart", json={"timeout": RESTART_TIMEOUT_S})).text
+        except (httpx.ConnectError, httpx.ConnectTimeout):
+            return None
         except (httpx.HTTPError, OSError) as error:
             return repr(error)
 

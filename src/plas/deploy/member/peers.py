@@ -37,6 +37,10 @@ class PeerStatuses:
     def is_reachable(self, name: str) -> bool:
         return name in self._statuses
 
+    def is_lost(self, name: str) -> bool:
+        """Tell whether the peer can neither acknowledge a commit nor be relied on in etcd."""
+        return name not in self._statuses or self._statuses[name].is_disabled()
+
     def renew_nonce(self) -> None:
         self.nonce = secrets.token_hex(8)
 

@@ -1,4 +1,4 @@
-"""Lets a member that stops cleanly rejoin while another member is lost.
+"""Lets a member that stops cleanly rejoin while another member is lost or has a full disk.
 
 It removes itself and the lost member from etcd. The third one then has a quorum by itself, so no
 election can omit it, and its leader key tells the returning member whom to catch up with.
@@ -59,10 +59,12 @@ async def wait_until_restartable(peers: Peers, failover: Failover) -> None:
         statuses = peers.get_statuses()
         if not peers.are_superseded(earlier_statuses):
             return False  # That peer can have gone silent just now.
-        if len(statuses) != 1:
+        survivors = [status for status in statuses if not status.is_disabled()]
+        if len(survivors) != 1:
             return True
-        [survivor] = statuses
-        if not survivor.unreachable_names:  # After this time, only one link is cut.
+        [survivor] = survivors
+        if statuses == survivors and not survivor.unreachable_names:
+            # After this time, only one link is cut.
             return get_time() - started_at > 2 * STATUS_TIMEOUT_S
         etcd = failover.status.etcd
         if etcd.is_running and survivor.etcd.is_running and not etcd.has_quorum:
@@ -93,12 +95,13 @@ async def prepare_restart(
 async def _leave_etcd(
     context: MemberContext, peers: Peers, failover: Failover, client: EtcdClient
 ) -> None:
-    statuses = peers.get_statuses()
-    lost_peers = [peer for peer in context.peers if not peers.is_reachable(peer.name)]
+    statuses = [status for status in peers.get_statuses() if not status.is_disabled()]
+    lost_peers = [peer for peer in context.peers if peers.is_lost(peer.name)]
     if not (statuses and lost_peers and failover.status.etcd.is_running):
         return
     [survivor], [lost] = statuses, lost_peers
-    if lost.name not in survivor.unreachable_names or not survivor.etcd.is_running:
+    is_link_cut = not (peers.is_reachable(lost.name) or lost.name in survivor.unreachable_names)
+    if is_link_cut or not survivor.etcd.is_running:
         return
     if failover.sole_standby is not None and survivor.database.state == "standby":
         value = msgspec.json.encode(failover.sole_standby).decode()

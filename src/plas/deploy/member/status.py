@@ -112,6 +112,11 @@ class MemberStatus(msgspec.Struct, frozen=True):
     protocol_version: int = 0
     """0 stands for version 5."""
 
+    def is_disabled(self) -> bool:
+        """Tell whether a full disk leaves only the supervisor running, or soon will."""
+        is_running = self.etcd.is_running and self.database.state in ("standby", "primary")
+        return self.is_disk_full and not is_running
+
 
 def _list_synchronous(primary: MemberStatus, peers: list[MemberStatus]) -> list[MemberStatus]:
     names = primary.database.standby_names
@@ -147,4 +152,6 @@ def summarize_store(primary: MemberStatus, peers: list[MemberStatus]) -> StoreSt
         synchronous_standby_count=len(_list_synchronous(primary, peers)),
         replication_lag_bytes=lsns[0] - min(lsns),
         unready_member_count=MEMBER_COUNT - len(list_ready_names(primary, peers)),
+        node_problems={m.name: m.config_problem for m in (primary, *peers) if m.config_problem},
+        member_versions={member.name: member.protocol_version for member in (primary, *peers)},
     )
