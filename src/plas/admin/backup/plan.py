@@ -21,14 +21,13 @@ def find_outdated_cell(copies: Mapping[int, CellBackup], initial_map: SlotMap) -
     """Return a cell whose copy is missing, or lacks programs that a resize has moved into it."""
     slot_maps = get_slot_maps(copies, initial_map)
     latest = find_latest_map(slot_maps)
+    # Only the sources of the open resize say what they have purged. A copy from an earlier resize
+    # comes first, because its moves also make current copies look incomplete.
+    for cell, slot_map in sorted(slot_maps.items()):
+        if slot_map.resize and _get_resize_id(slot_map) != _get_resize_id(latest):
+            return cell
     fit = fit_slot_map(slot_maps, latest, list(slot_maps))
     outdated_cells = {*fit.unclaimed_counts, *fit.cancelled_counts}
-    # Only the sources of the open resize say what they have purged.
-    outdated_cells |= {
-        cell
-        for cell, slot_map in slot_maps.items()
-        if slot_map.resize and _get_resize_id(slot_map) != _get_resize_id(latest)
-    }
     for position in (position for copy in copies.values() for position in copy.import_positions):
         cell, shard = position.target
         if cell in copies and position.map_version >= slot_maps[cell].min_map_versions.get(cell, 0):

@@ -24,12 +24,14 @@ def check_backup_set(backup_dirs: list[Path], config: ClusterConfig) -> list[int
             raise ConfigError(f"{path} is a second backup of cell {backup.cell}")
         copies[backup.cell] = backup
     initial_map = config.build_initial_map()
+    slot_maps = get_slot_maps(copies, initial_map)
     if (cell := find_outdated_cell(copies, initial_map)) is not None:
+        if cell in copies and cell not in find_latest_map(slot_maps).cells:
+            raise ConfigError(f"a later resize has removed cell {cell}; omit its backup")
         raise ConfigError(
             f"the backup of cell {cell} lacks the programs that a later resize has moved into it; "
             "back it up again"
             if cell in copies
             else f"the backups lack cell {cell}"
         )
-    slot_maps = get_slot_maps(copies, initial_map)
     return sorted(fit_slot_map(slot_maps, find_latest_map(slot_maps), list(copies)).slot_map.cells)
