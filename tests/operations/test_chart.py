@@ -14,6 +14,7 @@ import yaml
 from kubernetes_validate import validate
 
 from plas.cli.node_config import load_node_config
+from plas.protocol.rpc import split_address
 from plas.protocol.settings import TenantSettings
 from plas.store.postgres.replication import get_members
 from tests.operations.helpers import DEPLOY_DIRECTORY
@@ -75,9 +76,11 @@ def get_container(workload):
     return container
 
 
-def parse_arguments(workload, pod_index=0):
-    container = get_container(workload)
-    command, *options = (item.replace("$(POD_INDEX)", str(pod_index)) for item in container["args"])
+def parse_arguments(workload, pod_index=0, pod_ip="10.0.0.1"):
+    command, *options = (
+        item.replace("$(POD_INDEX)", str(pod_index)).replace("$(POD_IP)", pod_ip)
+        for item in get_container(workload)["args"]
+    )
     parser = argparse.ArgumentParser(allow_abbrev=False)
     importlib.import_module(f"plas.cli.{command}").add_arguments(parser)
     return parser.parse_args(options)
@@ -170,7 +173,7 @@ def test_schedulers_get_further_environment_variables():
     variable = {"name": "OTEL_EXPORTER_OTLP_ENDPOINT", "value": "http://collector:4318"}
     workloads = select_objects(render_objects({"scheduler": {"env": [variable]}}), "StatefulSet")
     container = get_container(workloads["fleet-scheduler-0"])
-    assert [item["name"] for item in container["env"]] == ["POD_INDEX", variable["name"]]
+    assert [item["name"] for item in container["env"]] == ["POD_IP", "POD_INDEX", variable["name"]]
     assert container["env"][-1] == variable
 
 
@@ -229,6 +232,8 @@ def test_empty_tenant_revokes_a_key(tmp_path):
         ("auth.apiKeys.key=1234567", "apiKeys"),
         ("auth.apiKeys.key=true", "apiKeys"),
         ("auth.apiKeys.sk-live.abc=tenant", "sk-live"),
+        ("auth.apiKeys.83=a", "reads as a number"),
+        ("auth.apiKeys.true=a", "reads as a number"),
         ("auth.operatorKeys={1234567}", "operatorKeys"),
         ("auth.secret=123456789012345678", "secret"),
         ("auth.apikeys.key=tenant", "apikeys"),
@@ -266,7 +271,7 @@ def test_numeric_text_and_fractional_weights_are_kept(tmp_path):
     assert config.auth.api_keys == {"k": "1234567"}
     variable = {"name": "PLAS_ALLOWED_MEDIA_HOSTS", "value": "a.example"}
     for workload in select_objects(objects, "Deployment").values():
-        assert get_container(workload)["env"] == [variable]
+        assert get_container(workload)["env"][1:] == [variable]
     assert [config.tenants[name].weight for name in "ab"] == [0.5, 1234567]
     gateway = select_objects(objects, "Deployment")["fleet-gateway-0"]
     assert get_container(gateway)["image"] == "plas:20270110"
@@ -323,3 +328,17 @@ def test_key_that_ends_in_an_equals_sign_is_revoked_only_with_an_escape(tmp_path
     assert "b2xk" not in result.stderr
     objects = render_objects(values, "--set", r"auth.apiKeys.b2xkLWtleQ\==")
     assert load_node_config(write_config(objects, tmp_path), 0).auth.api_keys == {"new": "tenant"}
+
+
+@pytest.mark.parametrize("pod_ip", ["10.0.0.1", "fd00::1"])
+def test_each_pod_listens_on_its_own_address(pod_ip):
+    workloads = select_objects(render_objects({}), "Deployment", "StatefulSet").values()
+    assert len(workloads) == 4
+    for workload in workloads:
+        assert get_container(workload)["env"][0]["name"] == "POD_IP"
+        arguments = parse_arguments(workload, pod_ip=pod_ip)
+        if listen := getattr(arguments, "listen", None):
+            host, _ = split_address(listen if isinstance(listen, str) else listen[0])
+        else:
+            host, _ = arguments.readiness_listen
+        assert host == pod_ip

@@ -79,6 +79,12 @@ containers:
 {name: PLAS_ALLOWED_MEDIA_HOSTS, value: {{ join "," .Values.auth.allowedMediaHosts | quote }}}
 {{- end }}
 
+{{/* Probes and Services use this address, which is IPv4 or IPv6. */}}
+{{- define "plas.podIpVariable" -}}
+name: POD_IP
+valueFrom: {fieldRef: {fieldPath: status.podIP}}
+{{- end }}
+
 {{- define "plas.podIndexVariable" -}}
 name: POD_INDEX
 valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}

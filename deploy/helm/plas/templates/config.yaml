@@ -19,8 +19,11 @@
 {{- if and .Values.auth.apiKeys (not (values .Values.auth.apiKeys | compact)) }}
 {{- fail "auth.apiKeys must give at least one key a tenant, or else authentication would be off" }}
 {{- end }}
-{{- range .Values.auth.apiKeys }}
-{{- if hasPrefix "=" (default "" .) }}
+{{- range $key, $tenant := .Values.auth.apiKeys }}
+{{- if and $tenant (regexMatch `^(-?[0-9.]+(e[-+][0-9]+)?|true|false)$` $key) }}
+{{- fail (printf "a key of tenant %q in auth.apiKeys reads as a number or boolean, which YAML can have changed; write it as sha256:DIGEST" $tenant) }}
+{{- end }}
+{{- if hasPrefix "=" (default "" $tenant) }}
 {{- fail `a tenant in auth.apiKeys starts with "="; in --set, escape each "=" of a key as "\="` }}
 {{- end }}
 {{- end }}

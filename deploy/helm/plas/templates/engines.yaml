@@ -46,7 +46,7 @@ subjects:
             - engine
             - --config=/etc/plas/fleet.toml
             - --cell={{ $cell }}
-            - --readiness-listen=0.0.0.0:7200
+            - --readiness-listen=[$(POD_IP)]:7200
             - --drain-timeout-s={{ int $.Values.engine.drainTimeoutSeconds }}
             {{- if $servers.selector }}
             - {{ printf "--server-selector=%s" $servers.selector | quote }}
@@ -59,6 +59,7 @@ subjects:
             - {{ quote . }}
             {{- end }}
           env:
+            - {{- include "plas.podIpVariable" . | nindent 14 }}
             - {{ include "plas.mediaHostsVariable" $ }}
           {{- with $servers.apiKeySecretName }}
             - name: PLAS_SERVER_API_KEY

@@ -25,8 +25,12 @@ spec:
             - gateway
             - --config=/etc/plas/fleet.toml
             - --cell={{ $cell }}
-            - --listen=0.0.0.0:8000
+            - --listen=[$(POD_IP)]:8000
+            # For kubectl port-forward.
+            - --listen
+            - 127.0.0.1:8000
           env:
+            - {{- include "plas.podIpVariable" . | nindent 14 }}
             - {{ include "plas.mediaHostsVariable" $ }}
           ports:
             - {name: api, containerPort: 8000}

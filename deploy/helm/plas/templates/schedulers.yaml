@@ -12,10 +12,11 @@
             - scheduler
             - --config=/etc/plas/fleet.toml
             - --cell={{ $cell }}
-            - --listen=0.0.0.0:7100
+            - --listen=[$(POD_IP)]:7100
             - --advertise={{ include "plas.host" (merge (dict "index" "$(POD_INDEX)") $context) }}:7100
             - --position-file=/data/position
           env:
+            - {{- include "plas.podIpVariable" . | nindent 14 }}
             - {{- include "plas.podIndexVariable" . | nindent 14 }}
             {{- range $.Values.scheduler.env }}
             - {{ toJson . }}

@@ -15,8 +15,9 @@
             - --cell={{ $cell }}
             - --member=db$(POD_INDEX)
             - --data-dir=/data/store
-            - --readiness-listen=0.0.0.0:7200
+            - --readiness-listen=[$(POD_IP)]:7200
           env:
+            - {{- include "plas.podIpVariable" . | nindent 14 }}
             - {{- include "plas.podIndexVariable" . | nindent 14 }}
           resources: {{ toJson $.Values.store.resources }}
           readinessProbe:
