@@ -244,3 +244,26 @@ def test_resend_of_a_large_request_joins_its_call(site):
     site.can_finish.set()
     assert_all_complete(futures)
     assert get_status(f"http://{site.addresses[1]}")["counters"]["calls_admitted"] == CALL_COUNT
+
+
+def test_large_requests_survive_the_graceful_stop_of_a_gateway(site):
+    """They exceed `tune.bufsize`, so HAProxy cannot send them again."""
+    image = {"type": "image_url", "image_url": {"url": "data:image/png;base64," + "A" * (3 << 19)}}
+    body = {"messages": [{"role": "user", "content": [image]}], "max_tokens": 1}
+    statuses, has_stopped = [], threading.Event()
+
+    def send_requests():
+        while not has_stopped.is_set():
+            statuses.append(site.http.post("/v1/chat/completions", json=body).status_code)
+
+    futures = [site.executor.submit(send_requests) for _ in range(2)]
+    try:
+        wait_until(lambda: len(statuses) > 20 or futures[0].done())
+        signal_process(site.cluster, "gateway", signal.SIGTERM)
+        wait_until(lambda: not is_listening(int(site.addresses[0].rpartition(":")[2])))
+        count = len(statuses)
+        wait_until(lambda: len(statuses) > count + 20 or futures[0].done())
+    finally:
+        has_stopped.set()
+    assert [future.result() for future in futures] == [None, None]
+    assert set(statuses) == {200}

@@ -4,6 +4,7 @@ import hmac
 import logging
 import operator
 import ssl
+import time
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from typing import Any
@@ -59,6 +60,9 @@ class Gateway:
         """By tenant, when its next large body or copy can start. A missing tenant's can at once."""
         self.first_canonical_call_at: float | None = None
         """The monotonic time of its first call without an ID that had a former root."""
+        self.proxy_checked_at: float | None = None
+        """The monotonic time of the last health check by a proxy that sheds gateways."""
+        self.is_stopping = False
         self.owners.on_slot_map_change = self._apply_slot_map
         self.apply_config(config)
 
@@ -128,7 +132,10 @@ class Gateway:
                 self.authenticator.get_tenant(exchange)
 
     def _handle_request(self, exchange: Exchange) -> None:
-        if exchange.headers.get(_SHED_HEADER) == b"1" and self.is_degraded():
+        can_shed = exchange.headers.get(_SHED_HEADER) == b"1"
+        if can_shed and exchange.path == HEALTH_PATH:
+            self.proxy_checked_at = time.monotonic()
+        if can_shed and self.is_degraded():
             # A status would reach the client if nginx had no other gateway left.
             assert isinstance(exchange, SocketExchange) and exchange.connection is not None
             exchange.connection.abort()

@@ -37,6 +37,8 @@ from plas.runtime.security import check_listen_address
 from plas.runtime.supervision import start_background_task
 
 FLUSH_TIMEOUT_S = 1.0
+PROXY_REMOVAL_S = 2.0
+"""Exceeds two health checks of deploy/haproxy.cfg."""
 DRAIN_POLL_INTERVAL_S = 0.1
 HANDOVER_TIMEOUT_S = 20.0
 """In a drain, a response that has not started by then is a 503. Its retry joins the call."""
@@ -88,6 +90,8 @@ def check_health(gateway: Gateway, exchange: Exchange) -> None:
 
     All gateways share a shard's failure, and removing them all would stop the other shards too.
     """
+    if gateway.is_stopping:
+        raise HttpError(503, "gateway_stopping", STOP_MESSAGE, retry_after_s=1.0)
     directory = gateway.owners.cells.own_link.directory
     if not any(map(directory.reaches_owner, directory.owners)):
         message = f"this gateway reaches no shard owner of cell {gateway.cell}"
@@ -136,18 +140,29 @@ async def serve(
         await gateway.server.drain(ERROR_FLUSH_TIMEOUT_S)
 
 
+async def _leave_proxy(gateway: Gateway) -> None:
+    """Fail the proxy's health checks before the port closes: it cannot resend a large request."""
+    checked_at = gateway.proxy_checked_at
+    is_checked = checked_at is not None and time.monotonic() - checked_at < PROXY_REMOVAL_S
+    if is_checked:
+        gateway.is_stopping = True
+        await asyncio.sleep(PROXY_REMOVAL_S)
+
+
 async def _drain(gateway: Gateway, drain_requested: asyncio.Event) -> None:
     """Answer the pending requests, or return them to their clients for another gateway.
 
     Native clients poll again at once. A started stream cannot move, so it gets the most time.
     """
     await drain_requested.wait()
+    await _leave_proxy(gateway)
     logger.info("draining %d pending requests", gateway.owners.capacity.pending_count)
     started_at, owners = time.monotonic(), gateway.owners
     timeout_s = gateway.config.gateway.drain_timeout_s
     server, handover_s, elapsed_s = gateway.server, min(HANDOVER_TIMEOUT_S, timeout_s), 0.0
     server.stop_accepting()
     owners.cells.report_drain()
+    owners.cells.own_link.directory.send_pings()  # Otherwise, a quick exit counts as a crash.
     while (
         owners.capacity.pending_count
         or (elapsed_s < handover_s and server.has_open_request())
