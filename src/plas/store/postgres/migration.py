@@ -20,6 +20,7 @@ from plas.store.migrations.call_index import EMPTY_IMPORT_STATE, PAGE_ROW_COUNT,
 from plas.store.migrations.catalog import (
     FIRST_SCHEMA_VERSION,
     check_layout,
+    check_schema_version,
     compute_initial_shard,
     list_migrations,
 )
@@ -100,6 +101,7 @@ async def read_state(connection: asyncpg.Connection) -> StoreState:
     )
     if layout is None:
         raise StoreUnavailableError("the table layout is empty, as during a pg_restore")
+    check_schema_version(layout["schema_version"])
     return build_state(
         dict(layout),
         map(dict, await connection.fetch("SELECT * FROM schedulers")),
