@@ -176,3 +176,29 @@ def test_released_table_needs_a_migration_only_with_several_models(model_indexes
     table = msgspec.msgpack.decode(data, type=ModelTable)
     slot_map = replace(build_config().build_initial_map(), model_table=table)
     assert slot_map.needs_migration() == expected
+
+
+@pytest.mark.parametrize("former_config", [build_config(a=["x"]), build_config("a")])
+def test_restored_file_rolls_back_at_once_and_retires_the_new_model_on_request(former_config):
+    publisher, new_config = ModelPublisher(0, former_config), build_config(a=[], b=["x"])
+    slot_map = reload_models(publisher, former_config.build_initial_map(), former_config)
+    for _ in range(2):
+        slot_map = reload_models(publisher, slot_map, new_config)
+        assert find_model(slot_map.model_table.models, "x") == 1
+        restarted = ModelPublisher(0, former_config, allows_rollback=False)
+        assert restarted.propose_slot_map(slot_map, [build_shard()]) is None
+        slot_map = reload_models(publisher, slot_map, former_config)
+        assert find_model(slot_map.model_table.models, "x") != 1
+        assert slot_map.model_table.list_served_names() == ["a", "b"]
+        slot_map = reload_models(publisher, slot_map, former_config, is_requested=True)
+        assert find_model(slot_map.model_table.models, "x") == 0
+        assert slot_map.model_table.list_served_names() == ["a"]
+
+
+def test_only_an_explicit_reload_retires_an_omitted_model():
+    slot_map = apply_config(config := build_config(a=[], b=[]))
+    publisher = ModelPublisher(0, config)
+    assert reload_models(publisher, slot_map, build_config(b=[])) is slot_map
+    assert reload_models(publisher, slot_map, build_config(), True) is slot_map
+    slot_map = reload_models(publisher, slot_map, build_config(b=[]), True)
+    assert slot_map.model_table.list_served_names() == ["b"]

@@ -29,7 +29,7 @@ def plan_model_table(
         if name not in configured_names and not model.is_retired:
             raise ConfigError(
                 f"the configuration omits the model {name!r}; to stop serving it, set "
-                f"`retired = true` in [models.{name}]"
+                f"`retired = true` in [models.{name}], or send SIGHUP to the schedulers"
             )
     served_names = [
         n for n in configured_names if not config.models.get(n, ModelSettings()).retired
@@ -57,6 +57,23 @@ def plan_model_table(
         models=models,
         replaced_models=replaced_models,
         may_have_earlier_calls=table.may_have_earlier_calls if table.version else has_served,
+    )
+
+
+def add_omitted_models(table: ModelTable, config: ClusterConfig, is_retired: bool) -> ClusterConfig:
+    """Return `config` with an entry without aliases for each served model that it omits."""
+    if not config.list_model_names():
+        config = replace(config, model=table.models[0].name)
+    names = (name for name in table.list_served_names() if name not in config.list_model_names())
+    return replace(
+        config, models=config.models | dict.fromkeys(names, ModelSettings(retired=is_retired))
+    )
+
+
+def is_former_config(table: ModelTable, config: ClusterConfig) -> bool:
+    """Return whether `config` names the models as an earlier version of `table` did."""
+    return any(
+        is_config_applied(replace(table, models=models), config) for models in table.replaced_models
     )
 
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from plas.protocol.models import ModelTable
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ClusterConfig, ConfigError
-from plas.runtime.models import plan_model_table
+from plas.runtime.models import add_omitted_models, is_former_config, plan_model_table
 from plas.runtime.reload import check_implicit_retirement
 from plas.scheduler.shard import Shard
 
@@ -27,14 +27,17 @@ class ModelPublisher:
         self._allows_rollback = allows_rollback
         self._is_confirmed = True
         """Whether a start or SIGHUP has loaded the models, and not just a change of the file."""
+        self._is_requested = False
+        """Whether SIGHUP has loaded them."""
         self._cell = cell
 
     def replace_config(self, config: ClusterConfig, is_requested: bool) -> None:
         """Without `is_requested`, a change of a stale file's other keys rolls no model back."""
         if is_requested or _get_model_settings(config) != _get_model_settings(self._config):
-            self._allows_rollback, self._is_confirmed = True, is_requested
+            self._allows_rollback = True
+            self._is_confirmed = self._is_requested = is_requested
         elif not self._is_pending:
-            self._allows_rollback = self._is_confirmed = False
+            self._allows_rollback = self._is_confirmed = self._is_requested = False
         self._config, self._is_pending = config, True
 
     def propose_slot_map(self, slot_map: SlotMap, shards: Collection[Shard]) -> SlotMap | None:
@@ -57,7 +60,7 @@ class ModelPublisher:
         stored_name = next(filter(None, stored_names), "")
         has_served = any(shard.epoch > 1 for shard in shards)
         try:
-            table = plan_model_table(current_table, config, stored_name, has_served)
+            table = self._plan_table(current_table, stored_name, has_served)
             if not self._is_confirmed:
                 removed_names = _get_served_names(current_table) - _get_served_names(table)
                 check_implicit_retirement(removed_names, config.list_retired_names())
@@ -75,6 +78,18 @@ class ModelPublisher:
             self._is_pending = False
             return None
         return replace(slot_map, version=slot_map.version + 1, model_table=table)
+
+    def _plan_table(self, table: ModelTable, stored_name: str, has_served: bool) -> ModelTable:
+        """SIGHUP retires omitted models. A restored file moves its aliases back before that."""
+        config = self._config
+        try:
+            return plan_model_table(table, config, stored_name, has_served)
+        except ConfigError:
+            is_rollback = self._allows_rollback and is_former_config(table, config)
+            if not (is_rollback or (self._is_requested and config.list_model_names())):
+                raise
+        config = add_omitted_models(table, config, is_retired=self._is_confirmed)
+        return plan_model_table(table, config, stored_name, has_served)
 
 
 def _get_model_settings(config: ClusterConfig) -> object:
