@@ -1,4 +1,4 @@
-"""`plas status` fails while a configured scheduler or gateway is down."""
+"""`plas status` fails while a scheduler or gateway is down."""
 
 import random
 import signal
@@ -118,17 +118,24 @@ def test_lost_host_is_missing_until_a_replacement_or_reload(start_fleet, monkeyp
         fleet.start()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its failure resembles its removal")
+@pytest.mark.parametrize("remedy", ["replacement", "reload", "SIGTERM"])
 @pytest.mark.parametrize("role", ["scheduler", "gateway"])
-def test_status_reports_a_dead_node_that_the_configuration_does_not_list(start_fleet, role):
+def test_status_reports_a_dead_node_that_the_configuration_does_not_list(start_fleet, role, remedy):
     fleet = start_fleet()
-    options = ["--name", "unlisted"] if role == "scheduler" else []
-    start_node(fleet, role, "unlisted", "--listen", "127.0.0.1:19999", *options).kill()
+    options = ["--listen", "127.0.0.1:19999", *["--name", "unlisted"] * (role == "scheduler")]
+    process = start_node(fleet, role, "unlisted", *options)
+    process.send_signal(signal.SIGTERM) if remedy == "SIGTERM" else process.kill()
     fleet.simulation.run_for(10)
-    if not fetch_status(fleet)["departed_nodes"]:
-        pytest.fail("the node must be awaited for RESTART_TIMEOUT_S")
-    fleet.simulation.run_for(RESTART_TIMEOUT_S)
-    assert list_problems(fleet)
+    assert fetch_status(fleet)["departed_nodes"]
+    fleet.simulation.run_for(120)
+    assert list_problems(fleet) == [f"1 of the {role}s of cell 0"] * (remedy != "SIGTERM")
+    if remedy == "replacement":
+        start_node(fleet, role, "replacement", *options)
+    elif remedy == "reload":
+        for process in fleet.list_processes("scheduler"):
+            process.send_signal(signal.SIGHUP)
+    fleet.simulation.run_for(5)
+    assert list_problems(fleet) == []
 
 
 def start_engine_host(fleet, name):

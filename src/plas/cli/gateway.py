@@ -15,6 +15,7 @@ import uvloop
 
 from plas.cli.node_config import load_node_config
 from plas.gateway.server import build_gateway, listen, serve
+from plas.protocol.statistics import ConfigStatus
 from plas.runtime.config import ClusterConfig
 from plas.runtime.garbage_collection import run_collections
 from plas.runtime.reload import start_reloading
@@ -51,12 +52,17 @@ async def _run_gateway(config: ClusterConfig, arguments: argparse.Namespace) -> 
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, drain_requested.set)
     gateway = build_gateway(config, arguments.cell)
     addresses = arguments.listen or [DEFAULT_ADDRESS]
+
+    def set_config_status(status: ConfigStatus) -> None:
+        gateway.owners.cells.own_link.directory.config_status = status
+
     start_reloading(
         config,
         arguments.config,
         lambda: load_node_config(arguments.config, arguments.cell),
         lambda reloaded, _is_requested: gateway.apply_config(reloaded),
         own_hosts=[None],
+        on_status=set_config_status,
     )
     ports = await listen(gateway, addresses, arguments.reuse_port)
     if arguments.reuse_port:

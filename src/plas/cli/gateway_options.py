@@ -31,9 +31,8 @@ def add_gateway_arguments(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument(
         "--api-key",
-        default=os.environ.get("PLAS_API_KEY"),
         metavar="KEY",
-        help="an operator key (default: $PLAS_API_KEY)",
+        help="an operator key (default: that of the `plas up`, else $PLAS_API_KEY)",
     )
     parser.add_argument("--ca-file", metavar="FILE", help="certificate authority of the gateway")
 
@@ -48,6 +47,7 @@ def connect_to_gateway(arguments: argparse.Namespace) -> Iterator[tuple[httpx.Cl
         config = load_config(data_dir / CONFIG_FILE)
         api_key = api_key or config.auth.find_plain_operator_key()
         ca_file = ca_file or (config.tls.ca_file if config.tls else None)
+    api_key = api_key or os.environ.get("PLAS_API_KEY")
     try:
         with create_status_client(api_key, ca_file) as client:
             yield client, url

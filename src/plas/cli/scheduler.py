@@ -17,7 +17,13 @@ from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.garbage_collection import run_collections
 from plas.runtime.ports import join_address
 from plas.runtime.reload import start_reloading
-from plas.runtime.security import build_credentials, check_listen_address, is_wildcard
+from plas.runtime.security import (
+    build_credentials,
+    check_certificate,
+    check_listen_address,
+    is_certificate_valid,
+    is_wildcard,
+)
 from plas.runtime.supervision import report_loop_error, supervise_task
 from plas.runtime.tuning import tune_interpreter
 from plas.scheduler.server.driver import SchedulerServer
@@ -119,19 +125,30 @@ async def _listen(
         raise ConfigError(f"cannot listen on {arguments.listen}: {error}") from error
 
 
+def _check_own_certificate(config: ClusterConfig, cell: int, address: str) -> None:
+    """Nodes connect to the advertised `address`, and to the addresses that the file lists."""
+    hosts = (rpc.split_address(item)[0] for item in config.cells[cell].schedulers)
+    if config.tls and not any(is_certificate_valid(config.tls, host) for host in hosts):
+        check_certificate(config.tls, rpc.split_address(address)[0])
+
+
 async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     address = resolve_advertised_address(arguments.advertise or arguments.listen)
     name = arguments.name or address
+    _check_own_certificate(config, arguments.cell, address)
     store = create_store(config, arguments.cell)
     server = SchedulerServer(
         config, name, store, create_policy, arguments.cell, arguments.allow_model_rollback
     )
+    server.monitor.address = address
     start_reloading(
         config,
         arguments.config,
         lambda: load_node_config(arguments.config, arguments.cell),
         server.apply_config,
         [rpc.split_address(address)[0]],
+        server.monitor.config_check.set_reload_status,
+        is_scheduler=True,
     )
     check = StartupCheck(config, arguments.cell, server.slot_maps)
     ownership = Ownership(

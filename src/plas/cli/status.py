@@ -1,7 +1,7 @@
 """Show a cluster's engines, programs and shard owners.
 
-Exits with 1, and says why, if a shard cannot serve, a node is missing, or a member of a
-replicated store is not ready for a failover. Wait for 0 between the steps of a rolling restart.
+Exits with 1, and says why, if a shard cannot serve, a node is missing or has not applied its file,
+or a store member is not ready for a failover. Wait for 0 between the steps of a rolling restart.
 With --url, it first waits up to 45 s for nodes that have just stopped, which can be restarting.
 """
 
@@ -17,10 +17,17 @@ import httpx
 
 from plas.cli.gateway_options import add_gateway_arguments, connect_to_gateway
 from plas.deploy.status_client import fetch_cluster_status
-from plas.runtime.health import MAX_LISTED_HOSTS, iterate_problems, list_served_models
+from plas.runtime.health import (
+    MAX_LISTED_HOSTS,
+    describe_node_reports,
+    iterate_problems,
+    list_served_models,
+)
 
 POLL_INTERVAL_S = 0.2
 STORE_STATUS_TIMEOUT_S = 5.0
+NODE_REPORT_TIMEOUT_S = 4.0
+"""Exceeds the time for which nodes disagree after a start, a stop or a reload."""
 DEPARTURE_TIMEOUT_S = 45.0
 """Above the time after which a scheduler counts a node that has ended as removed."""
 SHARD_COLUMNS = {
@@ -44,6 +51,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     with connect_to_gateway(arguments) as (client, url):
         status = fetch_current_status(client, url)
+        deadline = time.monotonic() + NODE_REPORT_TIMEOUT_S
+        while status.get("node_problems") and time.monotonic() < deadline:
+            time.sleep(POLL_INTERVAL_S)
+            status = fetch_current_status(client, url)
         stopping_nodes: list[str] = []
         has_other_problem = any(iterate_problems(status | {"missing_nodes": {}}))
         # `plas up` restarts its own processes, and removes some at each resize.
@@ -52,9 +63,15 @@ def run(arguments: argparse.Namespace) -> int:
             status = fetch_current_status(client, url)
     descriptions = [problem.description for problem in iterate_problems(status)]
     descriptions += (f"{node} is stopping" for node in stopping_nodes)
+    if not status["shards"]:
+        descriptions.append(
+            f"the API key of tenant {status['tenant']!r} cannot see the fleet's nodes; pass an "
+            "operator key with --api-key"
+        )
     problems = [f"Problem   {description}" for description in descriptions]
     if arguments.json:
         print(json.dumps(status, indent=2))
+        sys.stderr.writelines(f"{problem}\n" for problem in problems)
     else:
         print(format_status(url, status), *[""] * bool(problems), *problems, sep="\n")
     return 1 if problems else 0
@@ -141,6 +158,8 @@ def format_status(url: str, status: dict[str, Any]) -> str:
         "\nFailure   {node} of cell {cell}: {count:,} of unit {unit}, last {last_cause}"
     )
     summary += "".join(map(failure_format.format_map, status.get("contained_failures", ())))
+    pending_changes = describe_node_reports(status.get("pending_changes", ()))
+    summary += "".join(f"\nPending   {description}" for description in pending_changes)
     if count := status.get("unreachable_shard_count"):
         summary += f"\nPartial   these counts lack {count} of the shards, which did not answer"
     if not status["shards"]:

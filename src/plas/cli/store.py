@@ -23,6 +23,7 @@ from plas.cli.node_config import load_node_config
 from plas.cli.options import add_readiness_argument
 from plas.deploy.data_directory import IDENTITY_FILE, lock_cluster
 from plas.deploy.member.context import MemberContext
+from plas.protocol.statistics import ConfigStatus
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.files import sync_path
 from plas.runtime.ports import join_address
@@ -123,11 +124,14 @@ def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
 
 
 def _start_certificate_renewal(
-    config: ClusterConfig, host: str, on_renewal: Callable[[], None] = lambda: None
+    config: ClusterConfig,
+    host: str,
+    on_status: Callable[[ConfigStatus], None],
+    on_renewal: Callable[[], None] = lambda: None,
 ) -> None:
     """A store has no other setting that a reload changes, so it does not read the file again."""
     if config.tls is not None:
-        start_reloading(config, None, lambda: config, lambda *_: on_renewal(), [host])
+        start_reloading(config, None, lambda: config, lambda *_: on_renewal(), [host], on_status)
 
 
 async def _run_sqlite(config: ClusterConfig, arguments: argparse.Namespace) -> None:
@@ -135,23 +139,37 @@ async def _run_sqlite(config: ClusterConfig, arguments: argparse.Namespace) -> N
     check_listen_address(config, address)
     layout = build_layout(config, arguments.cell)
     credentials = build_credentials(config, arguments.cell)
-    _start_certificate_renewal(config, urlsplit(config.cells[arguments.cell].store).hostname or "")
+    config_status = ConfigStatus()
+
+    def set_config_status(status: ConfigStatus) -> None:
+        nonlocal config_status
+        config_status = status
+
+    host = urlsplit(config.cells[arguments.cell].store).hostname or ""
+    _start_certificate_renewal(config, host, set_config_status)
     stop_event = asyncio.Event()
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
-    async with serve_sqlite(arguments.data_dir, address, credentials, layout):
+    async with serve_sqlite(
+        arguments.data_dir, address, credentials, layout, lambda: config_status.problem
+    ):
         logger.info("serving the SQLite store in %s on %s", arguments.data_dir, address)
         await stop_event.wait()
 
 
 async def _run_member(config: ClusterConfig, arguments: argparse.Namespace, lock_fd: int) -> None:
-    from plas.deploy.member.supervisor import MemberSupervisor
+    try:
+        from plas.deploy.member.supervisor import MemberSupervisor
+    except ImportError as error:
+        raise ConfigError(f"--member requires `pip install 'plas[postgres]'`: {error}") from error
 
     context = MemberContext(config, arguments.cell, arguments.member, arguments.data_dir)
     context.inherited_fds.append(lock_fd)
     check_listen_address(config, join_address(context.member.host, context.member.status_port))
     supervisor = MemberSupervisor(context)
-    _start_certificate_renewal(config, context.member.host, supervisor.renew_certificate)
+    _start_certificate_renewal(
+        config, context.member.host, supervisor.set_config_status, supervisor.renew_certificate
+    )
     running = asyncio.create_task(supervisor.run(arguments.readiness_listen))
 
     def stop() -> None:

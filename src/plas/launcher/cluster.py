@@ -144,6 +144,7 @@ class Launcher:
         for name in (SIZE_REQUEST_FILE, SIZE_STATUS_FILE, RELOAD_STATUS_FILE):
             (self._data_dir / name).unlink(missing_ok=True)
         write_reload_status(self._data_dir / RELOAD_STATUS_FILE, 0.0)
+        self._supervisor.publish_problem("")
         try:
             if self._cluster.identity.unmigrated_cells and not self._migrate_cells(clears_rollback):
                 return
@@ -352,7 +353,12 @@ class Launcher:
 
     def _reload(self, is_requested: bool = True) -> None:
         """Raise `ConfigError` unless every process has applied the whole settings file."""
-        cluster = self._apply_changes(self._source.read_settings(), None, is_requested)
+        try:
+            cluster = self._apply_changes(self._source.read_settings(), None, is_requested)
+        except Exception as error:
+            self._supervisor.publish_problem(f"`plas up` has rejected its settings: {error}")
+            raise
+        self._supervisor.publish_problem("")
         errors: list[str] = []
 
         def has_ended(client: httpx.Client) -> bool:

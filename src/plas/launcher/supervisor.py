@@ -21,7 +21,7 @@ from plas.launcher.log_forwarding import LogForwarder
 from plas.runtime.children import PLAS_COMMAND, spawn_child
 from plas.runtime.config import ConfigError
 from plas.runtime.huge_pages import GLIBC_ENVIRONMENT
-from plas.runtime.reload import STATUS_FILE_VARIABLE, read_reload_status
+from plas.runtime.reload import STATUS_FILE_VARIABLE, SUPERVISOR_PROBLEM_FILE, read_reload_status
 
 STOP_TIMEOUT_S = 10.0
 DRAIN_TIMEOUT_S = 150.0
@@ -195,6 +195,12 @@ class Supervisor:
 
     def _get_log_path(self, spec: ProcessSpec) -> Path:
         return self._data_dir / "logs" / f"{spec.name}.log"
+
+    def publish_problem(self, problem: str) -> None:
+        """Make the schedulers report `problem` to `plas status`, until an empty one replaces it."""
+        path = self._data_dir / RELOAD_SUBDIRECTORY / SUPERVISOR_PROBLEM_FILE
+        with suppress(OSError):
+            path.write_text(problem, errors="replace") if problem else path.unlink()
 
     def _get_status_path(self, spec: ProcessSpec) -> Path:
         return self._data_dir / RELOAD_SUBDIRECTORY / f"{spec.name}.json"

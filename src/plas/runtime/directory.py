@@ -18,6 +18,7 @@ from plas.protocol.frames import CommandFrame
 from plas.protocol.moves import Redirect
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMap, SlotMapCache, find_missed_cell
+from plas.protocol.statistics import ConfigStatus
 from plas.protocol.wire import (
     Announcement,
     FromScheduler,
@@ -41,6 +42,8 @@ PINGED_CELLS_PER_CHECK = 25
 while it owes a reply, so the pings per gateway and per scheduler do not grow with the fleet."""
 RECONNECT_INTERVAL_S = 0.1
 MAX_CLOCK_SAMPLES = 8
+STARTUP_CHECK_COUNT = 4
+"""Before so many checks, a scheduler that has not been heard does not count as unreachable."""
 PAUSE_S = 4.0
 """A longer gap between two checks of the connections is a pause of this process."""
 
@@ -105,6 +108,7 @@ class Directory:
         """`addresses` are tried beside those of `config` and `slot_maps` until one answers."""
         self.role = role
         self.node_id, self.listener_id, self.is_gateway = secrets.randbits(63), "", False
+        self.config_status = ConfigStatus()
         """Those of `Ping`."""
         self.on_diversion: Callable[[float], None] = lambda _: None
         """Gets each positive `Announcement.diversion_s`."""
@@ -118,6 +122,7 @@ class Directory:
         self._connections: dict[str, rpc.Connection | None] = {}
         self._clock_offsets_s: dict[rpc.Connection, float] = {}
         """`sent_at` of each scheduler's last announcement, minus the local time of its arrival."""
+        self._announcements: dict[rpc.Connection, Announcement] = {}
         self._needs_connections = asyncio.Event()
         self._has_connected = False
         self._host_summary: HostSummary | None = None
@@ -125,7 +130,7 @@ class Directory:
         self._on_owner_change = on_owner_change
         self._has_unconfirmed_requests = has_unconfirmed_requests
         self._map_request = map_request or MapRequest()
-        self._checks_until_ping = 0
+        self._checks_until_ping = self._check_count = 0
         self._checked_at, self._resumed_at = time.monotonic(), -PAUSE_S
 
     @property
@@ -179,6 +184,9 @@ class Directory:
     def set_host_summary(self, summary: HostSummary) -> None:
         """Send `summary` to every scheduler, now and with each later ping."""
         self._host_summary = summary
+        self.send_pings()
+
+    def send_pings(self) -> None:
         for connection in filter(None, self._connections.values()):
             connection.send_urgent(self._build_ping(connection))
             connection.flush()
@@ -215,12 +223,23 @@ class Directory:
             ping.echoed_at = time.monotonic() + offset_s
         ping.node_id, ping.listener_id = self.node_id, self.listener_id
         ping.is_gateway, ping.failures = self.is_gateway, list_failures()
+        ping.config_status = self.config_status
+        if self.role != "remote" and self._check_count >= STARTUP_CHECK_COUNT:
+            ping.schedulers = self._list_heard_schedulers()
         ping.positions = [
             ShardPosition(shard, owner.recovery_version, owner.epoch, owner.commit_number)
             for shard, owner in self._owners.items()
             if owner.epoch
         ]
         return ping
+
+    def _list_heard_schedulers(self) -> dict[str, ConfigStatus]:
+        """A scheduler can be connected under another address than its advertised one."""
+        return {
+            announcement.address or address: announcement.config_status
+            for address, connection in self._connections.items()
+            if connection and (announcement := self._announcements.get(connection))
+        }
 
     def _count_ticks_per_check(self) -> int:
         return REMOTE_PING_TICKS if self.role == "remote" else 1
@@ -234,6 +253,7 @@ class Directory:
         while True:
             tick_count = self._count_ticks_per_check()
             await sleep_aligned(tick_count * HEARTBEAT_INTERVAL_S)
+            self._check_count += 1
             previous_at, self._checked_at = self._checked_at, time.monotonic()
             if self._checked_at - previous_at > PAUSE_S:
                 self._resumed_at = self._checked_at
@@ -316,6 +336,7 @@ class Directory:
             connection.send_urgent(self._build_ping(connection))
 
     def _apply_announcement(self, connection: rpc.Connection, announcement: Announcement) -> None:
+        self._announcements[connection] = announcement
         self._clock_offsets_s[connection] = announcement.sent_at - time.monotonic()
         if announcement.scheduler_addresses != self.announced_addresses:
             self.announced_addresses = announcement.scheduler_addresses
@@ -356,6 +377,7 @@ class Directory:
 
     def _forget_connection(self, connection: rpc.Connection) -> None:
         self._clock_offsets_s.pop(connection, None)
+        self._announcements.pop(connection, None)
         for shard, owner in list(self._owners.items()):
             if owner.connection is connection:
                 owner.connection = None

@@ -1,7 +1,7 @@
 """The fleet's health verdict, which `plas status` and the dashboard's header share."""
 
-from collections import Counter
-from collections.abc import Iterator
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import msgspec
@@ -64,6 +64,18 @@ def iterate_problems(status: Status) -> Iterator[Problem]:
                 f"{count} of the store members of cell {cell} cannot take part in a failover; "
                 "stop no other member",
             )
+    for description in describe_node_reports(status.get("node_problems", ())):
+        yield Problem(f"Not healthy: {description.partition(': ')[0]}", description)
+
+
+def describe_node_reports(reports: Iterable[dict[str, Any]]) -> Iterator[str]:
+    """Yield one line for each text, since all nodes can have read the same file."""
+    nodes_by_text = defaultdict(list)
+    for report in reports:
+        nodes_by_text[report["description"]].append("{node} of cell {cell}".format_map(report))
+    for text, nodes in nodes_by_text.items():
+        remainder = f" and {count} more" if (count := len(nodes[MAX_LISTED_HOSTS:])) else ""
+        yield f"{', '.join(nodes[:MAX_LISTED_HOSTS])}{remainder}: {text}"
 
 
 def list_served_models(status: Status) -> list[dict[str, Any]]:

@@ -13,10 +13,12 @@ from pathlib import Path
 import msgspec
 
 from plas.protocol.failures import contain_errors
+from plas.protocol.statistics import ConfigStatus
 from plas.runtime.config import ClusterConfig, ConfigError, TlsSettings
 from plas.runtime.file_watcher import POLL_INTERVAL_S, FileWatcher
 from plas.runtime.security import (
     check_certificate,
+    check_validity_period,
     expire_authorities,
     is_certificate_valid,
     renew_credentials,
@@ -37,6 +39,12 @@ RESTART_KEYS = (
 """Keys of the configuration that a running process cannot change."""
 STATUS_FILE_VARIABLE = "PLAS_RELOAD_STATUS_FILE"
 """A supervisor sets it to the path at which its child must write its `ReloadStatus`."""
+SUPERVISOR_PROBLEM_FILE = "rejection.txt"
+"""Beside that path, it exists while the supervisor has rejected its own settings file."""
+MAX_PROBLEM_LENGTH = 400
+"""Each ping repeats the text."""
+CERTIFICATE_CHECK_INTERVAL_S = 60.0
+SHORTER_RETENTION_MESSAGE = "a shorter retention_s takes effect at SIGHUP or at the next start"
 
 logger = logging.getLogger(__name__)
 
@@ -104,7 +112,7 @@ def keep_longer_retention(current: ClusterConfig, reloaded: ClusterConfig) -> Cl
     """Guard a reload that nobody has requested: an unfinished number deletes no program."""
     if (reloaded.retention_s or math.inf) >= (current.retention_s or math.inf):
         return reloaded
-    logger.warning("a shorter retention_s takes effect at SIGHUP or at the next start")
+    logger.warning(SHORTER_RETENTION_MESSAGE)
     return msgspec.structs.replace(reloaded, retention_s=current.retention_s)
 
 
@@ -114,6 +122,8 @@ def start_reloading(
     load_config: Callable[[], ClusterConfig],
     apply_config: Callable[[ClusterConfig, bool], None],
     own_hosts: Collection[str | None] = (),
+    on_status: Callable[[ConfigStatus], None] = lambda _: None,
+    is_scheduler: bool = False,
 ) -> None:
     """Reload at each SIGHUP, and when `config_path` or a TLS file changes. Call it before serving.
 
@@ -122,6 +132,9 @@ def start_reloading(
 
     A listening process passes `own_hosts`. A new certificate must then pass each check that the
     initial one passes. A gateway's host is None: its clients can use any name and authority.
+
+    `on_status` gets each change of what the process has not applied, for `plas status`. A
+    scheduler also reports an ignored `retention_s`, and a file that its supervisor has rejected.
     """
     hosts = [None, *filter(None, own_hosts)] if own_hosts else []
     verified_hosts = [h for h in hosts if config.tls and is_certificate_valid(config.tls, h)]
@@ -131,6 +144,30 @@ def start_reloading(
     lock = asyncio.Lock()
     watcher = FileWatcher(config_path)
     watcher.add_tls_files(config.tls)
+    reload_problem = supervisor_problem = pending_change = ""
+
+    def publish_config_status() -> None:
+        problem = reload_problem or supervisor_problem
+        if config.tls and own_hosts and not problem:
+            try:
+                check_validity_period(config.tls.certificate_file)
+            except ConfigError as error:
+                problem = str(error)
+        on_status(ConfigStatus(problem[:MAX_PROBLEM_LENGTH], pending_change))
+
+    def poll_certificate() -> None:
+        """Open connections outlast their certificate, so nothing else shows its expiry."""
+        loop.call_later(CERTIFICATE_CHECK_INTERVAL_S, poll_certificate)
+        publish_config_status()
+
+    def poll_supervisor(path: Path) -> None:
+        nonlocal supervisor_problem
+        loop.call_later(compute_aligned_delay_s(POLL_INTERVAL_S), poll_supervisor, path)
+        previous_problem, supervisor_problem = supervisor_problem, ""
+        with suppress(OSError):
+            supervisor_problem = path.read_text(errors="replace")
+        if supervisor_problem != previous_problem:
+            publish_config_status()
 
     def renew_tls(tls: TlsSettings) -> None:
         nonlocal expiry_task
@@ -153,12 +190,17 @@ def start_reloading(
 
     async def reload_config(is_requested: bool) -> None:
         """A thread parses the file, which takes 10 ms per 1,000 API keys."""
+        nonlocal reload_problem
         async with lock:
-            started_at = time.monotonic()
+            started_at, has_failed = time.monotonic(), True
             watcher.accept_contents()
             with contain_errors("task", "a reload of the configuration"):
                 result = await asyncio.to_thread(read_config)
                 report_status(started_at, apply_result(result, is_requested, is_forced=True))
+                has_failed = False
+            if has_failed:
+                reload_problem = "its last reload has failed; see its log"
+            publish_config_status()
 
     def start_reload(is_requested: bool = True) -> asyncio.Task[None]:
         reloads.add(task := asyncio.create_task(reload_config(is_requested)))
@@ -169,7 +211,7 @@ def start_reloading(
         result: ClusterConfig | ConfigError, is_requested: bool, is_forced: bool
     ) -> str | None:
         """Return the error, if any."""
-        nonlocal config
+        nonlocal config, reload_problem, pending_change
         try:
             if isinstance(result, ConfigError):
                 raise result
@@ -184,8 +226,11 @@ def start_reloading(
                 apply_config(reloaded, is_requested)
                 config = reloaded
                 logger.info("reloaded the configuration")
+            ignores_retention = is_scheduler and reloaded.retention_s != result.retention_s
+            reload_problem = SHORTER_RETENTION_MESSAGE if ignores_retention else ""
+            pending_change = message or ""
         except ConfigError as error:
-            message = str(error)
+            message, reload_problem = str(error), f"it has rejected its files: {error}"
             logger.error("keeping the previous configuration: %s", error)
         return message
 
@@ -200,6 +245,12 @@ def start_reloading(
     started_at = time.monotonic()
     watcher.accept_contents()
     report_status(started_at, apply_result(read_config(), is_requested=True, is_forced=False))
+    if config.tls and own_hosts:
+        poll_certificate()
+    else:
+        publish_config_status()
+    if is_scheduler and (status_path := os.environ.get(STATUS_FILE_VARIABLE)):
+        poll_supervisor(Path(status_path).with_name(SUPERVISOR_PROBLEM_FILE))
     # A supervisor watches the files itself, and validates them before it sends SIGHUP.
     if config.watch_files and STATUS_FILE_VARIABLE not in os.environ:
         loop.call_later(POLL_INTERVAL_S, poll_files)

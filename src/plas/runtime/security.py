@@ -95,7 +95,7 @@ def check_certificate(tls: TlsSettings, host: str | None) -> None:
     """
     server_context, client_context = build_tls_contexts(tls)
     if host is None:
-        _check_validity_period(tls.certificate_file)
+        check_validity_period(tls.certificate_file)
         return
     to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
     client = client_context.wrap_bio(to_client, to_server, server_hostname=host)
@@ -111,7 +111,7 @@ def check_certificate(tls: TlsSettings, host: str | None) -> None:
         ) from error
 
 
-def _check_validity_period(certificate_file: str) -> None:
+def check_validity_period(certificate_file: str) -> None:
     try:
         certificate = x509.load_pem_x509_certificate(Path(certificate_file).read_bytes())
     except (OSError, ValueError) as error:

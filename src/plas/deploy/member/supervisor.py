@@ -39,6 +39,7 @@ from plas.deploy.member.restarts import (
 from plas.deploy.member.stalls import Stall, StallDetector, read_activity
 from plas.deploy.member.status import list_ready_names
 from plas.deploy.member.zeroed_pages import PageScan, TailScan
+from plas.protocol.statistics import ConfigStatus
 from plas.runtime.config import ConfigError
 from plas.store.postgres.replication import choose_first_primary
 
@@ -120,6 +121,9 @@ class MemberSupervisor:
         primary = own if own.database.is_confirmed_primary() else self._failover.find_primary()
         others = [status for status in (own, *self._peers.get_statuses()) if status is not primary]
         return primary is not None and own.name in list_ready_names(primary, others)
+
+    def set_config_status(self, status: ConfigStatus) -> None:
+        self._failover.config_problem = status.problem
 
     def renew_certificate(self) -> None:
         try:

@@ -35,6 +35,7 @@ from plas.scheduler.server.inbox import MAX_REQUESTS_PER_COMMIT, Inbox
 from plas.scheduler.server.leases import LEASE_S
 from plas.scheduler.server.messages import MIN_PREVIEWS_PER_GATEWAY, MessageHandler
 from plas.scheduler.server.model_publisher import ModelPublisher
+from plas.scheduler.server.node_problems import ConfigCheck
 from plas.scheduler.server.output import send_output
 from plas.scheduler.server.peers import Peers
 from plas.scheduler.server.pipeline import (
@@ -105,12 +106,13 @@ class SchedulerServer:
         self._store = store
         self._create_policy = create_policy
         self._peers = Peers()
-        self.monitor = CellMonitor(store, self._peers)
+        config_check = ConfigCheck(config, lambda: self.slot_maps.current)
+        self.monitor = CellMonitor(store, self._peers, config_check)
         self._has_events = asyncio.Event()
         self.balancing = BalancingDriver(config, cell, self, self._peers, self._has_events.set)
         self._unflushed_connections: set[rpc.Connection] = set()
         self._announced_change: tuple[int, int] | None = None
-        self.slot_maps = StoredSlotMap(store, cell, config, self._apply_slot_map)
+        self.slot_maps: StoredSlotMap = StoredSlotMap(store, cell, config, self._apply_slot_map)
         self._model_publisher = ModelPublisher(cell, config, allows_model_rollback)
         self._pipeline = CommitPipeline(store, self._apply_outcomes)
         self._commit_timer = CommitTimer()
@@ -201,7 +203,8 @@ class SchedulerServer:
             self.update_shards(Shard.cancel_expiries)
         self.config = config
         self._model_publisher.replace_config(config, is_requested)
-        self.monitor.hosts.expire_hosts(self.wall_clock.get_time(), requires_replacement=False)
+        self.monitor.config_check.replace_config(config)
+        self.monitor.forget_lost_nodes(self.wall_clock.get_time())
         self._configure_shards()
 
     def _configure_shards(self) -> None:
@@ -478,6 +481,8 @@ class SchedulerServer:
             diversion_s=max((shard.diversions.get_remaining_s() for shard in shards), default=0.0),
             recovery_version=self.recovery_version,
             commit_numbers={shard.index: shard.commit_number for shard in shards},
+            address=self.monitor.address,
+            config_status=self.monitor.config_check.get_status(),
         )
 
     def _announce(self, includes_remote_peers: bool = True) -> None:

@@ -166,6 +166,12 @@ class LeaseTable:
         """
         return [r.address for r in self.list_live() if r.incarnation in self._renewed_incarnations]
 
+    def list_crashed_addresses(self) -> list[str]:
+        """Return the addresses of the schedulers that have lost their lease without a handover."""
+        rows = self.membership.schedulers
+        dead_rows = (row for row in rows if row.incarnation in self._dead_incarnations)
+        return [row.address for row in dead_rows if not row.is_draining]
+
     def list_suspected(self) -> list[SchedulerRow]:
         return [
             row for row in self.list_live() if self._heartbeat_ages_s[row.incarnation] > SUSPICION_S

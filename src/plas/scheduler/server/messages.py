@@ -298,6 +298,7 @@ class MessageHandler:
 
     def _handle_ping(self, connection: rpc.Connection, ping: Ping) -> None:
         self._peers.record_ping(connection, ping)
+        self._scheduler.monitor.record_ping(ping)
         for position in ping.positions:
             self._store.report_position(position)
         if ping.host is not None:

@@ -73,6 +73,7 @@ class Ownership:
                     self._drop_lost_shards()
                     live = self._leases.list_live()
                     self._server.scheduler_addresses = self._leases.list_addresses()
+                    self._server.monitor.crashed_addresses = self._leases.list_crashed_addresses()
                     if self.is_stopping:
                         if not (self._server.shards and self._plan_owners()):
                             break

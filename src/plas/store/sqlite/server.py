@@ -9,6 +9,8 @@ from functools import partial
 from pathlib import Path
 from queue import SimpleQueue
 
+from msgspec.structs import replace
+
 from plas.protocol import rpc
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.wire import Ping
@@ -90,7 +92,10 @@ class SqliteServer:
         write_executor: ThreadPoolExecutor,
         read_executor: ThreadPoolExecutor,
         tasks: asyncio.TaskGroup,
+        get_problem: Callable[[], str] = str,
     ) -> None:
+        """`get_problem` returns the process's `ConfigStatus.problem`."""
+        self._get_problem = get_problem
         self._layout = layout
         self._writer = writer
         self._pending_migration = writer.read_pending_migration(layout)
@@ -244,7 +249,10 @@ class SqliteServer:
                 is_released = writer.release(hold_version, map_row, recovery_version)
                 return Success(request_id, is_released=is_released)
             case ReadStatus():
-                return lambda reader: Success(request_id, status=reader.read_status())
+                problems = {"": problem} if (problem := self._get_problem()) else {}
+                return lambda reader: Success(
+                    request_id, status=replace(reader.read_status(), node_problems=problems)
+                )
             case Migrate(layout) | Open(layout):
                 writer.open(layout)
         return Success(request_id)
@@ -272,7 +280,11 @@ def _look_up_keys(request_id: int, lookup: Lookup, reader: SqliteDatabase) -> Su
 
 @asynccontextmanager
 async def serve_sqlite(
-    data_directory: Path, address: str, credentials: rpc.Credentials, layout: Layout
+    data_directory: Path,
+    address: str,
+    credentials: rpc.Credentials,
+    layout: Layout,
+    get_problem: Callable[[], str] = str,
 ) -> AsyncIterator[asyncio.Server]:
     """Serve the database in `data_directory`, which the caller has locked."""
     path = data_directory / DATABASE_FILE_NAME
@@ -292,7 +304,9 @@ async def serve_sqlite(
         write_executor = stack.enter_context(ThreadPoolExecutor(1))
         read_executor = stack.enter_context(ThreadPoolExecutor(READER_COUNT))
         tasks = asyncio.TaskGroup()
-        server = SqliteServer(layout, writer, readers, write_executor, read_executor, tasks)
+        server = SqliteServer(
+            layout, writer, readers, write_executor, read_executor, tasks, get_problem
+        )
         listener = await rpc.serve(
             address,
             credentials,
