@@ -12,6 +12,6 @@ count, since at first an owner that had started after the node's end did not exp
 
 **Cost.** Removing a listed node now includes removing its entry, and reloading the schedulers.
 
-**Open.** An unlisted node is awaited for only 30 s, because nothing tells its failure from its removal.
+An unlisted node is covered by [a later fix](status-passes-unseen-faults.md).
 
 **Test.** `tests/fault_simulation/test_missing_nodes.py`.
