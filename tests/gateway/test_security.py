@@ -160,7 +160,7 @@ def test_usage_applies_its_filters_and_rejects_others(https):
     assert get_usage("key-operator", "") == {"a": True, "b": True}
     assert get_usage("key-operator", "tenant=b") == {"b": True}
     assert get_usage("key-a", "tenant=a&model=simulated") == {"a": True}
-    assert get_usage("key-a", "model=other") == {"a": False}
+    assert get_usage("key-a", "model=other") == 400  # The fleet takes it for an alias.
     assert get_usage("key-a", "tenant=b") == 403
     assert get_usage("key-a", "start_time=1") == get_usage("key-a", "model=a&model=b") == 400
 

@@ -9,7 +9,6 @@ import subprocess
 import sys
 from unittest.mock import Mock
 
-import httpx
 import pytest
 import trustme
 from msgspec.structs import replace
@@ -33,11 +32,9 @@ from tests.fault_simulation.test_missing_nodes import list_problems, start_node
 from tests.known_issues.marks import check_promise, mark_open_bug, parametrize_trigger
 from tests.operations.helpers import (
     AUTH_TABLE,
-    get_response,
     get_status,
     run_plas,
     signal_process,
-    submit_call,
     suspend_restarts,
     write_settings,
 )
@@ -129,32 +126,6 @@ def test_pods_of_the_chart_can_listen_on_ipv6():
     assert arguments
     with check_promise():
         assert not [argument for argument in arguments if "0.0.0.0" in argument]
-
-
-@mark_open_bug("usage is stored and selected by the model's own name")
-def test_usage_of_an_alias_is_not_reported_as_zero(start_cluster, tmp_path):
-    settings_path = write_settings(tmp_path, '[models.large]\naliases = ["agent"]\n')
-    cluster = start_cluster("--engines", 1, "--config", settings_path)
-    submit_call(cluster.url, "p", model="agent").raise_for_status()
-
-    def count_calls(response):
-        return sum(tenant["call_count"] for tenant in response.json()["tenants"])
-
-    wait_until(lambda: count_calls(get_response(f"{cluster.url}/v1/usage?model=large")))
-    response = get_response(f"{cluster.url}/v1/usage?model=agent")
-    with check_promise():
-        assert response.is_client_error or count_calls(response) == 1
-
-
-@pytest.mark.parametrize("tenant", ["misspelled", "tenant-a"])
-@mark_open_bug("a deletion checks neither that the tenant exists nor that it has no key")
-def test_deletion_of_an_unknown_or_active_tenant_is_rejected(start_cluster, tmp_path, tenant):
-    cluster = start_cluster("--engines", 1, "--config", write_settings(tmp_path, AUTH_TABLE))
-    url, headers = f"{cluster.url}/v1/tenants/{tenant}", {"Authorization": "Bearer operator-key"}
-    response = httpx.delete(url, headers=headers, timeout=TIMEOUT_S, trust_env=False)
-    assert not response.is_server_error
-    with check_promise():
-        assert response.is_client_error
 
 
 @mark_open_bug("nothing compares the names of running hosts")

@@ -46,3 +46,11 @@ def test_deletion_covers_open_idle_and_stored_programs_of_one_tenant(fleet):
         assert statuses == {410 if tenant == "acme" else 200}
     [usage] = http.get("/v1/usage", headers=build_headers("acme")).json()["tenants"]
     assert usage["call_count"] >= 9
+
+
+def test_deletion_reports_an_unknown_tenant_and_a_remaining_key(fleet):
+    fleet.start(SETTINGS, names=[], options=["--engines=2"])
+    response = fleet.http.delete("/v1/tenants/amce", headers=build_headers("operator"))
+    assert (response.status_code, response.json()["error"]["code"]) == (404, "tenant_not_found")
+    response = fleet.http.delete("/v1/tenants/acme", headers=build_headers("operator"))
+    assert (response.status_code, response.json()["has_api_key"]) == (200, True)

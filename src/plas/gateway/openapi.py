@@ -198,7 +198,7 @@ def _list_endpoints() -> list[Endpoint]:
             "delete_tenant",
             "Delete a tenant's programs; repeat it after status 202",
             TenantDeletion,
-            (*_COMMON_ERRORS, 403),
+            (*_COMMON_ERRORS, 403, 404),
         ),
         Endpoint(
             "get",

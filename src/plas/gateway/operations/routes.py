@@ -24,7 +24,7 @@ def add_operations_routes(gateway: Gateway, multiplexed_router: Router) -> None:
         router.add("GET", "/v1/cluster", cluster_api.get_cluster)
         router.add("GET", "/v1/usage", usage_api.get_usage)
     gateway.router.add("GET", "/metrics", partial(get_metrics, gateway))
-    gateway.router.add("DELETE", TENANT_PATH, partial(delete_tenant, gateway))
+    gateway.router.add("DELETE", TENANT_PATH, partial(delete_tenant, gateway, usage_api))
     gateway.router.add("POST", RECORDING_PATH, partial(read_recording, gateway))
     Dashboard(gateway, history).add_routes()
     gateway.monitors += [history.run, partial(move_stalled_programs, gateway.owners)]

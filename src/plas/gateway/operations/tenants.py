@@ -7,6 +7,7 @@ import msgspec
 from plas.gateway.context import Gateway
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import check_id
+from plas.gateway.operations.usage import UsageApi
 from plas.protocol.calls import DeleteProgram
 from plas.protocol.moves import ListPrograms, MoveOutcome, ProgramKeys, PurgeTenantText
 from plas.protocol.routing import split_program_key
@@ -24,9 +25,13 @@ class TenantDeletion(msgspec.Struct):
     deleted_program_count: int = 0
     """By this request."""
     is_complete: bool = False
+    has_api_key: bool = False
+    """The tenant is not removed, since it can still start new programs."""
 
 
-async def delete_tenant(gateway: Gateway, exchange: Exchange, tenant: str) -> None:
+async def delete_tenant(
+    gateway: Gateway, usage_api: UsageApi, exchange: Exchange, tenant: str
+) -> None:
     """Answer with 200 if no program or text from before the request is left, or else with 202."""
     gateway.authenticator.check_operator(exchange)
     deletion, slot_map = TenantDeletion(check_id(tenant, "tenant")), gateway.owners.slot_map
@@ -44,6 +49,13 @@ async def delete_tenant(gateway: Gateway, exchange: Exchange, tenant: str) -> No
     # A resize can move a program into a shard whose sweep has ended.
     is_stable = slot_map.resize is None and gateway.owners.slot_map.version == slot_map.version
     deletion.is_complete = has_swept_all and is_stable
+    deletion.has_api_key = tenant in gateway.config.auth.api_keys.values()
+    if deletion.is_complete and not (deletion.deleted_program_count or deletion.has_api_key):
+        has_usage = await usage_api.has_usage(tenant)
+        if has_usage is False:
+            message = f"the tenant {tenant!r} has no key, no program and no usage; check its name"
+            raise HttpError(404, "tenant_not_found", message)
+        deletion.is_complete = has_usage is not None
     status, headers = (200, b"") if deletion.is_complete else (202, b"Retry-After: 1\r\n")
     exchange.respond(status, msgspec.json.encode(deletion), headers=headers)
 

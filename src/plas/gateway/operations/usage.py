@@ -5,6 +5,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterable
 from datetime import date, timedelta
+from itertools import chain
 from typing import Any, cast
 from urllib.parse import parse_qsl
 
@@ -21,6 +22,7 @@ from plas.gateway.operations.collection import (
     list_cell_shards,
     query_shards,
 )
+from plas.protocol.models import find_model
 from plas.protocol.slots import ShardAddress
 from plas.protocol.usage import (
     DAY_S,
@@ -107,6 +109,7 @@ class UsageApi:
             records = await self._tenant_queries.fetch_result((days is not None, tenant))
         if records is None:
             return None
+        self._check_model(model, records)
         body = _build_tenant_body(tenant, records.get(tenant, []), model, days)
         return msgspec.json.encode(UsageResponse([body]))
 
@@ -115,6 +118,7 @@ class UsageApi:
         model, days = key
         if (records := await self._fleet_queries.fetch_result((days is not None, None))) is None:
             return None
+        self._check_model(model, records)
         bodies, budget = [], CpuBudget()
         for name in sorted(records):
             body = _build_tenant_body(name, records[name], model, days)
@@ -123,6 +127,24 @@ class UsageApi:
                 await asyncio.sleep(0)
                 budget = CpuBudget()
         return msgspec.json.encode({"tenants": bodies})
+
+    def _check_model(self, name: str | None, records: dict[str, list[UsageRecord]]) -> None:
+        """Calls count under their model's own name, so an alias would select nothing."""
+        models = self._gateway.owners.slot_map.model_table.models
+        if name is None or (index := find_model(models, name)) is None:
+            return
+        if models[index].name not in ("", name) and not any(
+            record.model == name for record in chain.from_iterable(records.values())
+        ):
+            raise build_request_error(
+                f"`model` {name!r} is an alias; usage counts under the model's own name, which is "
+                f"now {models[index].name!r}"
+            )
+
+    async def has_usage(self, tenant: str) -> bool | None:
+        """Return None if a shard does not answer."""
+        records = await self._tenant_queries.fetch_result((False, tenant))
+        return None if records is None else tenant in records
 
     async def _collect_records(
         self, key: tuple[bool, str | None]
