@@ -16,6 +16,7 @@ from tests.engine.helpers import TIMEOUT_S, build_request, get_chunk_text, strea
 from tests.engine.mock_server import (
     CACHED_TOKENS,
     CONTEXT_TOKENS,
+    TOOL_CALL_DELTAS,
     MockServer,
     build_text,
     count_prompt_tokens,
@@ -224,6 +225,37 @@ def test_stream_after_a_crash_is_one_response_or_ends_in_an_error(
     assert (call.text, call.usage.output_tokens) == (expected_text, 30)
     assert call.attempt_count == len(server.requests) == (1 if victim == "scheduler" else 2)
     assert {(len(item["messages"]), item["max_tokens"]) for item in server.requests} == {(1, 30)}
+
+
+def test_deterministic_stream_keeps_its_tool_call_id_across_a_crash(
+    server, cluster, client, monkeypatch
+):
+    server.token_limit = 3
+    messages = [{"role": "user", "content": "tool"}]
+    body = {"messages": messages, "max_tokens": 4, "temperature": 0, "tools": TOOLS}
+    deltas = []
+    for chunk in stream_chat(cluster.url, body):
+        for choice in chunk["choices"]:
+            deltas += choice["delta"].get("tool_calls", ())
+        if deltas and server.token_limit:
+            monkeypatch.setitem(TOOL_CALL_DELTAS[0], "id", "call_2")
+            os.kill(cluster.read_processes("engine")[0]["pid"], signal.SIGKILL)
+            wait_until(lambda: len(server.requests) == 2)
+            server.token_limit = None
+    call = client.get_call("p", "c0")
+    [tool_call] = call.output.tool_calls
+    assert (call.attempt_count, deltas[0]["id"], tool_call["id"]) == (2, "call_1", "call_1")
+    assert "".join(delta["function"]["arguments"] for delta in deltas) == '{"path": "a.py"}'
+
+
+@pytest.mark.parametrize("stop_reason", ["END", 151643])
+def test_completion_has_the_stop_reason_of_the_server(server, cluster, stop_reason):
+    server.final_choice = {"finish_reason": "stop", "stop_reason": stop_reason}
+    body = {"messages": [{"role": "user", "content": "count"}], "max_tokens": 2, "stop": ["END"]}
+    response = httpx.post(f"{cluster.url}/v1/chat/completions", json=body, timeout=TIMEOUT_S)
+    *_, last_chunk, _ = stream_chat(cluster.url, body)
+    for completion in (response.json(), last_chunk):
+        assert completion["choices"][0]["stop_reason"] == stop_reason
 
 
 def test_cancelled_stream_counts_its_output(server, cluster, client):

@@ -23,6 +23,9 @@ one whose gate has ended the use in the previous version."""
 DROPPABLE_FIELDS = {
     "protocol.AnswerDetails.parts": "without it, a replay has the default order",
     "protocol.ShardLoad.failures": "without it, the status omits contained failures",
+    "protocol.ProgramRow.is_batch": "without it, the dashboard shows the row as interactive",
+    "protocol.Dispatch.29": "without it, a retried stream with a tool call ends in an error",
+    "protocol.AnswerDetails.stop_reason": "without it, a response omits that field",
     "protocol.Ping.09": "without it, the status omits contained failures",
     "protocol.FailureSummary": "without it, the status omits contained failures",
     **dict.fromkeys(

@@ -1,13 +1,6 @@
 """Open bugs in which a valid request fails, or its response lacks something."""
 
-import json
-
-import httpx
-
 from plas.protocol import calls
-from plas.runtime.config import GatewaySettings
-from tests.engine.helpers import TIMEOUT_S
-from tests.engine.server_fleet import Fleet
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.test_cell_outage import send_request
 from tests.fault_simulation.test_copied_conversations import TOOLS as RESPONSES_TOOLS
@@ -17,31 +10,6 @@ from tests.known_issues.marks import check_promise, mark_open_bug, parametrize_t
 USER = {"role": "user", "content": "a"}
 MESSAGE_ITEM = {"type": "message", "role": "assistant", "content": "So"}
 REASONING_ITEM = {"type": "reasoning", "content": [{"type": "reasoning_text", "text": "So"}]}
-
-
-def encode_tool_call(tool_call_id, arguments):
-    function = {"name": "run", "arguments": arguments}
-    return json.dumps([{"id": tool_call_id, "type": "function", "function": function}]).encode()
-
-
-def post_json(url, body):
-    return httpx.post(url, json=body, timeout=TIMEOUT_S, trust_env=False)
-
-
-@parametrize_trigger("retry_id", "the gateway compares the server's random ID", "first", "second")
-def test_deterministic_stream_with_a_tool_call_survives_a_retry(start_scripted, retry_id):
-    scripted = start_scripted(gateway=GatewaySettings(response_start_timeout_s=0.01))
-    body = {"messages": [USER], "temperature": 0, "stream": True}
-    stream = scripted.send("POST", "/v1/chat/completions", body)
-    submit = scripted.owner.receive(calls.Submit)
-    scripted.owner.send_call(submit, "running")
-    scripted.owner.send(calls.TextDelta(submit.request_id, 0, "{", 0, "first", "run"))
-    while "tool_calls" not in (event := stream.read_event()):
-        assert event
-    scripted.owner.send_call(submit, tool_calls=encode_tool_call(retry_id, "{}"))
-    events = stream.read_remaining_events()
-    with check_promise():
-        assert events[-1] == "data: [DONE]"
 
 
 @parametrize_trigger("next_program_id", "a parent must be in the same program", "turn-1", "turn-2")
@@ -64,18 +32,6 @@ def test_conversation_can_have_more_messages_than_one_request(start_fleet, monke
     response = fetch_response(fleet, Request("POST", "/v1/responses", {}, body))
     with check_promise():
         assert response.status == 200, response
-
-
-@mark_open_bug("the field is not forwarded")
-def test_chat_completion_has_the_stop_reason_of_vllm(start_cluster):
-    with Fleet(start_cluster) as fleet:
-        [server] = fleet.create_servers(1)
-        server.final_choice = {"finish_reason": "stop", "stop_reason": "END"}
-        fleet.start("--server-kind=vllm")
-        body = {"messages": [USER], "max_tokens": 2, "stop": ["END"]}
-        response = post_json(f"{fleet.cluster.url}/v1/chat/completions", body).raise_for_status()
-    with check_promise():
-        assert response.json()["choices"][0].get("stop_reason") == "END"
 
 
 @mark_open_bug("a reference inside a cached history is not read again")

@@ -58,6 +58,8 @@ class AnswerDetails(msgspec.Struct, gc=False, omit_defaults=True):
     """In the server's order, each part's channel and its end in that channel, or 0 for a tool call.
 
     It is empty for the default order: the reasoning, the text, the refusal and the tool calls."""
+    stop_reason: str | int | None = None
+    """vLLM's field: the stop string, or the ID of the stop token."""
 
 
 _details_decoder = msgspec.json.Decoder(AnswerDetails)

@@ -106,6 +106,8 @@ class Dispatch(Command):
     base_id: int = 0
     base_call_id: str = ""
     """With `call_index`, these fields of `Prompt` replace `base_attempt_id`."""
+    streamed_tool_calls: dict[int, tuple[str, str]] | None = None
+    """That of `OpenCall`. A server draws new IDs, even if it repeats the output."""
 
 
 class Grant(Command):

@@ -259,7 +259,8 @@ class ProgramRow(msgspec.Struct, gc=False):
     elapsed_s: float
     slowdown: float
     wait_s: float
-    """The longest time for which one of its waiting calls has had no output."""
+    """The longest time for which one of its waiting calls has had no output, or no admission."""
+    is_batch: bool = False
 
 
 class ProgramOrder(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -289,7 +290,7 @@ class ProgramRankings(msgspec.Struct, gc=False):
     memory within `SLOWDOWN_WINDOW_S`."""
     waiting_rows: list[ProgramRow]
     waiting_count: int
-    """The programs with a `wait_s`, of which `waiting_rows` are the first in `waiting_order`."""
+    """The programs with a `wait_s`. `waiting_rows` has the first of each service class."""
 
 
 class BatchLoad(msgspec.Struct, gc=False):

@@ -125,6 +125,7 @@ class Completion(msgspec.Struct, gc=False):
     """`created` has changed, as it does every second on SGLang."""
     finish_reason: str | None = None
     stop_sequence: str | None = None
+    stop_reason: str | int | None = None
     _tool_calls_by_key: dict[tuple[int | None, str], ToolCall] = {}
     _latest_ids: dict[int | None, str] = {}
     """A key is an index and the server's ID. A delta without an ID has the latest of its index."""
@@ -176,6 +177,8 @@ class Completion(msgspec.Struct, gc=False):
                 self.finish_reason = choice.finish_reason
                 if isinstance(stop := choice.stop_reason or choice.matched_stop, str):
                     self.stop_sequence = stop
+                if type(choice.stop_reason) in (str, int):
+                    self.stop_reason = choice.stop_reason
         if chunk.usage is not None:
             self.final_token_count = chunk.usage.completion_tokens
 

@@ -62,7 +62,8 @@ class Output:
         """Return `Finished.details`."""
         usage, refusal = self.completion.usage, self.completion.refusal
         parts = self._list_reordered_parts()
-        if usage is None and not (refusal or is_continuation or parts):
+        stop_reason = self.completion.stop_reason
+        if usage is None and stop_reason is None and not (refusal or is_continuation or parts):
             return b""
         details = AnswerDetails(
             usage.prompt_tokens_details if usage else None,
@@ -71,6 +72,7 @@ class Output:
             len(refusal),
             is_continuation,
             parts,
+            stop_reason,
         )
         return msgspec.json.encode(details)
 
@@ -148,10 +150,16 @@ class Output:
         return () if parts == default_parts else tuple(parts)
 
     def _list_tool_calls(self) -> list[ToolCall]:
-        """Return the tool calls, with an ID in place of any that is missing or too long."""
+        """Return the tool calls, with an ID in place of any that is missing or too long.
+
+        A tool call that an earlier attempt has streamed keeps that ID.
+        """
         dispatch, tool_calls = self._dispatch, []
         for index, tool_call in enumerate(self.completion.tool_calls):
-            if not tool_call.id:
+            streamed_id, name = (dispatch.streamed_tool_calls or {}).get(index, ("", None))
+            if name == tool_call.function.name:
+                tool_call = ToolCall(streamed_id, tool_call.function)
+            elif not tool_call.id:
                 digest = xxh3_64_hexdigest(dispatch.prompt + dispatch.call_id.encode())
                 tool_call.id = f"call_{digest}{index}"
             if dispatch.sampling.shortens_tool_call_ids:

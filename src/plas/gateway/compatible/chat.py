@@ -154,6 +154,7 @@ class Choice(msgspec.Struct, gc=False):
     response_token_ids: list[int] | UnsetType = UNSET
     prompt_token_ids: list[int] | UnsetType = UNSET
     """SGLang has the last two fields, and vLLM has `token_ids` and that of the completion."""
+    stop_reason: str | int | UnsetType = UNSET
 
 
 class ChatCompletion(msgspec.Struct, gc=False):
@@ -202,7 +203,7 @@ class ChatRenderer(Renderer):
             f"chatcmpl-{call.call_id}",
             call.created_unix_s,
             call.model or self._model,
-            [choice := Choice(message, call.finish_reason)],
+            [choice := Choice(message, call.finish_reason, stop_reason=get_stop_reason(call))],
             build_usage(call, details),
             build_timing(call.timing),
             service_tier=self._get_service_tier(call),
@@ -259,15 +260,18 @@ class ChatRenderer(Renderer):
     def _render_final_events(self, call: Call) -> bytes:
         timing = b',"timing":%b' % _encode(build_timing(call.timing))
         if self._includes_usage:
-            events = self._render_last_chunk(call.finish_reason, b"")
+            events = self._render_last_chunk(call, b"")
             usage = _encode(build_usage(call, decode_details(call.details, call.cached_tokens)))
             events += b'%b[],"usage":%b%b}\n\n' % (self._chunk_start, usage, timing)
         else:
-            events = self._render_last_chunk(call.finish_reason, timing)
+            events = self._render_last_chunk(call, timing)
         return events + b"data: [DONE]\n\n"
 
-    def _render_last_chunk(self, finish_reason: str | None, extra_fields: bytes) -> bytes:
-        return self._render_chunk(b"{}", _encode(finish_reason), extra_fields)
+    def _render_last_chunk(self, call: Call, extra_fields: bytes) -> bytes:
+        reasons = _encode(call.finish_reason)
+        if (stop_reason := get_stop_reason(call)) is not UNSET:
+            reasons += b',"stop_reason":%b' % _encode(stop_reason)
+        return self._render_chunk(b"{}", reasons, extra_fields)
 
     def _render_chunk(
         self,
@@ -384,6 +388,11 @@ def _build_identity(
 API = Api(
     HISTORY_SEARCH, lambda *_: decode_request, _decode_identity, "stream_options prompt_cache_key"
 )
+
+
+def get_stop_reason(call: Call) -> str | int | UnsetType:
+    stop_reason = decode_details(call.details, 0).stop_reason
+    return UNSET if stop_reason is None else stop_reason
 
 
 def build_usage(call: Call, details: AnswerDetails) -> ChatUsage:

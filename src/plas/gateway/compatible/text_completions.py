@@ -5,7 +5,13 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from plas.gateway.compatible.chat import ChatRenderer, ChatUsage, StreamOptions, build_usage
+from plas.gateway.compatible.chat import (
+    ChatRenderer,
+    ChatUsage,
+    StreamOptions,
+    build_usage,
+    get_stop_reason,
+)
 from plas.gateway.compatible.extensions import BodyDecoder, build_unsupported_error
 from plas.gateway.compatible.history import HistorySearch
 from plas.gateway.compatible.models import DEFAULT_MODEL, ModelName
@@ -50,6 +56,7 @@ class TextChoice(msgspec.Struct, gc=False):
     token_ids: list[int] | UnsetType = UNSET
     prompt_token_ids: list[int] | UnsetType = UNSET
     index: int = 0
+    stop_reason: str | int | UnsetType = UNSET
 
 
 class TextCompletion(msgspec.Struct, gc=False):
@@ -76,7 +83,7 @@ class TextRenderer(ChatRenderer):
                 f"cmpl-{call.call_id}",
                 call.created_unix_s,
                 call.model or self._model,
-                [_build_choice(call.text, call.finish_reason, decode_token_data(call.token_data))],
+                [_build_choice(call.text, call, decode_token_data(call.token_data))],
                 build_usage(call, decode_details(call.details, call.cached_tokens)),
                 build_timing(call.timing),
                 service_tier=self._get_service_tier(call),
@@ -90,19 +97,17 @@ class TextRenderer(ChatRenderer):
     def _render_delta(self, channel: int, text: str) -> bytes:
         return self._render_text_chunk(text, None, b"")
 
-    def _render_last_chunk(self, finish_reason: str | None, extra_fields: bytes) -> bytes:
-        return self._render_text_chunk("", finish_reason, extra_fields)
+    def _render_last_chunk(self, call: Call, extra_fields: bytes) -> bytes:
+        return self._render_text_chunk("", call, extra_fields)
 
-    def _render_text_chunk(
-        self, text: str, finish_reason: str | None, extra_fields: bytes
-    ) -> bytes:
+    def _render_text_chunk(self, text: str, final_call: Call | None, extra_fields: bytes) -> bytes:
         channels = (LOGPROBS_CHANNEL, TOKEN_IDS_CHANNEL, PROMPT_TOKEN_IDS_CHANNEL)
         values = map(self._tokens.take_values, channels) if self._tokens else ()
-        choice = _encode(_build_choice(text, finish_reason, TokenData(*values)))
+        choice = _encode(_build_choice(text, final_call, TokenData(*values)))
         return b"%b[%b]%b}\n\n" % (self._chunk_start, choice, extra_fields)
 
 
-def _build_choice(text: str, finish_reason: str | None, tokens: TokenData) -> TextChoice:
+def _build_choice(text: str, final_call: Call | None, tokens: TokenData) -> TextChoice:
     columns: dict[str, list[Any]] = {
         name: [] for name in ("tokens", "token_logprobs", "top_logprobs", "text_offset")
     }
@@ -111,10 +116,11 @@ def _build_choice(text: str, finish_reason: str | None, tokens: TokenData) -> Te
             columns.setdefault(name, []).append(value)
     return TextChoice(
         text,
-        finish_reason,
+        final_call.finish_reason if final_call else None,
         columns if tokens.logprobs else None,
         tokens.token_ids or UNSET,
         tokens.prompt_token_ids or UNSET,
+        stop_reason=get_stop_reason(final_call) if final_call else UNSET,
     )
 
 

@@ -280,6 +280,9 @@ class Waiters:
     def _send_delta(self, call: OpenCall, waiter: Waiter, delta: OutputDelta) -> None:
         if waiter.previewed_id is None and call.record.retry_key and self._probes.is_enabled:
             self._starting_streams.setdefault(waiter)
+        if delta.tool_call_id:
+            call.streamed_tool_calls = call.streamed_tool_calls or {}
+            call.streamed_tool_calls[delta.channel] = delta.tool_call_id, delta.tool_name
         reply = TextDelta(
             waiter.request_id,
             delta.offset,

@@ -157,6 +157,7 @@ class Attempts:
             stored=stored,
             stream_routes=list_stream_routes(call) if call.streams else (),
             model=call.member.model,
+            streamed_tool_calls=call.streamed_tool_calls and dict(call.streamed_tool_calls),
         )
         if engine.spec.is_server:
             self._engines.require_overflow_report(call, engine.spec, dispatch)

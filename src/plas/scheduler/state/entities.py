@@ -114,6 +114,14 @@ class PoolMember(msgspec.Struct, gc=False, eq=False):
     policy_state: object = None
 
 
+class RejectedWait(msgspec.Struct, gc=False, frozen=True):
+    """The time in which a client retries a rejected call."""
+
+    started_at: float
+    expires_at: float
+    """Without a further retry, the client is then taken to have left."""
+
+
 class Program(msgspec.Struct, gc=False, eq=False):
     key: str
     tenant: str
@@ -153,6 +161,12 @@ class Program(msgspec.Struct, gc=False, eq=False):
     erased_call_count: int | None = None
     """An erasure follows the calls up to this index. None if the last one can precede its load."""
     decoded_chain: DecodedChain | None = None
+    rejected_wait: RejectedWait | None = None
+
+    def measure_rejected_wait_s(self, now: float) -> float:
+        """Return for how long its client has retried a call that is not its first."""
+        wait = self.rejected_wait
+        return now - wait.started_at if wait and now <= wait.expires_at else 0.0
 
     def get_member(self, model: str = "") -> PoolMember:
         """Return the member for a record's `model`. If that is empty, return the first one."""
@@ -197,6 +211,8 @@ class OpenCall(msgspec.Struct, gc=False, eq=False):
     waiters: dict[Waiter, None] = {}
     streams: tuple[Waiter, ...] = ()
     """The `waiters` that get previews."""
+    streamed_tool_calls: dict[int, tuple[str, str]] | None = None
+    """By index, the ID and the name of each tool call that a stream has got."""
     polls: list[Waiter] | None = None
     """Requests for the call's state that wait for its engine's next report."""
     is_streaming: bool = False
