@@ -49,7 +49,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Cell {{ $labels.cell }} rejects new programs ({{ $labels.reason }}); add engines.
+          summary: Cell {{ $labels.cell }} rejects programs or their calls ({{ $labels.reason }}); add engines.
 
       - alert: PlasSlowCommits
         expr: >

@@ -3,7 +3,13 @@
 from plas.gateway.errors import build_request_error
 from plas.gateway.http.exchange import Exchange
 from plas.gateway.operations.tables import JsonObject
-from plas.protocol.statistics import ProgramOrder, ProgramQuery, ProgramRankings, ProgramRow
+from plas.protocol.statistics import (
+    MAX_PROGRAM_ROWS,
+    ProgramOrder,
+    ProgramQuery,
+    ProgramRankings,
+    ProgramRow,
+)
 
 SERVICE_CLASSES = ("interactive", "batch")
 
@@ -31,9 +37,16 @@ def parse_program_query(exchange: Exchange, model: str | None) -> ProgramQuery:
 def summarize_programs(query: ProgramQuery, rankings: list[ProgramRankings]) -> JsonObject:
     # After a resize, a program's former shard can still have a row from its time there.
     rows = sorted((row for item in rankings for row in item.rows), key=lambda row: row.call_count)
-    waiting_rows = (row for item in rankings for row in item.waiting_rows)
+    # The selected class comes first, so that a batch backlog hides no interactive program.
+    waiting_rows = [
+        row
+        for is_batch in (query.is_batch, not query.is_batch)
+        for row in query.waiting_order.select_rows(
+            row for item in rankings for row in item.waiting_rows if row.is_batch == is_batch
+        )
+    ]
     return {
         "programs": query.order.select_rows({(r.tenant, r.program_id): r for r in rows}.values()),
-        "waiting_programs": query.waiting_order.select_rows(waiting_rows),
+        "waiting_programs": waiting_rows[:MAX_PROGRAM_ROWS],
         "waiting_program_count": sum(item.waiting_count for item in rankings),
     }

@@ -126,6 +126,13 @@ class AdmissionQueue:
     def list_programs(self) -> list[WaitingProgram]:
         return list(self._by_key.values())
 
+    def describe_wait(self, program: Program, now: float) -> str:
+        """Return a clause for the error that a program has no admitted call, or an empty string."""
+        if (waiting := self._by_key.get(program.key)) is None:
+            return ""
+        wait_s = now - waiting.started_at
+        return f"; it is a batch program that has waited {wait_s:.0f} s for admission"
+
     def add_request(
         self, call: OpenCall, pool: ModelPool, peer: int, request: Submit, now: float
     ) -> None:

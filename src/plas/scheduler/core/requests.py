@@ -92,6 +92,7 @@ class RequestHandler:
                 return
             if not program.record.call_count and request_type is not calls.Submit:
                 message = f"program {request.program_id!r} has no admitted call"
+                message += self._admission.queue.describe_wait(program, now)
                 message += self._statistics.describe_rejections(program, now)
                 raise RequestError("program_not_found", message)
             if isinstance(request, (calls.GetCall, calls.CancelCall, calls.GetPrompt)):

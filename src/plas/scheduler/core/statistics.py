@@ -1,4 +1,4 @@
-"""A shard's statistics that do not belong to one model. No decision depends on them."""
+"""A shard's statistics that belong to no model. Only `was_rejected` enters a decision."""
 
 import math
 from collections import OrderedDict
@@ -7,11 +7,19 @@ from itertools import islice
 
 import msgspec
 
+from plas.protocol.calls import Submit
 from plas.protocol.slots import Assignment, SlotMap
-from plas.protocol.statistics import SLOWDOWN_WINDOW_S, Histogram, ProgramRejections, is_overload
+from plas.protocol.statistics import (
+    LOAD_WINDOW_S,
+    SLOWDOWN_WINDOW_S,
+    Histogram,
+    ProgramRejections,
+    is_overload,
+)
 from plas.scheduler.core.call_recorder import CallRecorder
 from plas.scheduler.pools.statistics import Interval, PoolStatistics
-from plas.scheduler.state.entities import Program
+from plas.scheduler.state.entities import OpenCall, Program, RejectedWait
+from plas.scheduler.state.records import PhaseTimes
 from plas.scheduler.state.rejection_log import MAX_REJECTED_PROGRAMS, RejectionLog
 
 COMMIT_BOUNDS_S = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
@@ -21,12 +29,18 @@ MAX_LISTED_PROGRAMS = 2000
 """Limits how much rejected programs delay a resize, which is most urgent in an overload."""
 
 
-class _RejectedProgram(msgspec.Struct, gc=False):
+class RejectedProgram(msgspec.Struct, gc=False):
     rejections: ProgramRejections
     rejected_at: float
     interval: Interval | None = None
     """The interval whose `unadmitted_program_count` includes it."""
     is_exported: bool = False
+    is_batch: bool = False
+    expires_at: float = -math.inf
+    """That of `RejectedWait`."""
+    retry_at: float = math.inf
+    retry_key: tuple[str, bytes] | None = None
+    """The tenant and the `Submit.retry_key`."""
 
     def set_interval(self, interval: Interval | None) -> None:
         if self.interval is not None:
@@ -34,6 +48,14 @@ class _RejectedProgram(msgspec.Struct, gc=False):
         self.interval = interval
         if interval is not None:
             interval.unadmitted_program_count += 1
+
+
+def _take_rejected_wait_s(program: Program, now: float) -> float:
+    """End the wait, and add its part since the program's last event to the program's delay."""
+    wait_s, program.rejected_wait = program.measure_rejected_wait_s(now), None
+    if not program.open_calls:
+        program.record.delay_s += min(wait_s, now - program.last_active_at)
+    return wait_s
 
 
 class Statistics:
@@ -47,8 +69,9 @@ class Statistics:
         """Set while a commit is in flight."""
         self.recorder = CallRecorder(time_scale)
         self.rejection_log = RejectionLog(MAX_REJECTED_PROGRAMS)
-        self._rejected_programs: OrderedDict[str, _RejectedProgram] = OrderedDict()
+        self._rejected_programs: OrderedDict[str, RejectedProgram] = OrderedDict()
         """By the program's key. The least recently rejected program is first."""
+        self._keys_by_retry_key: dict[tuple[str, bytes], OrderedDict[str, None]] = {}
         self._complete_since = now if had_owner else -math.inf
         self._assignment: Assignment | None = None
 
@@ -63,16 +86,65 @@ class Statistics:
         return (now - self._complete_since) / self.time_scale
 
     def record_rejection(
-        self, program: Program, pool: PoolStatistics, model: str, reason: str, now: float
+        self,
+        program: Program,
+        pool: PoolStatistics,
+        model: str,
+        reason: str,
+        now: float,
+        retry_after_s: float = 0.0,
+        retry_key: bytes = b"",
     ) -> None:
-        """`pool` is that of `model`, which has rejected the program."""
-        is_first = not self.was_rejected(program)
+        """`pool` is that of `model`, which has rejected the program, or a further call of it."""
+        is_first = not (program.record.call_count or self.was_rejected(program))
         self.rejection_log.add_request(program, reason, is_first, now / self.time_scale)
         pool.record_rejection(program, reason, is_first, now)
+        expires_at = now + retry_after_s + LOAD_WINDOW_S * self.time_scale
+        if program.record.call_count:
+            program.rejected_wait = RejectedWait(
+                now - _take_rejected_wait_s(program, now), expires_at
+            )
+            return
         rejections = self._take_rejections(program.key, now)
         rejections.rejection_count += 1
         rejections.reason, rejections.model = reason, model
-        self._add_rejections(program.key, rejections, pool, now)
+        rejected = self._add_rejections(program.key, rejections, pool, now)
+        rejected.is_batch, rejected.expires_at = program.record.is_batch, expires_at
+        if retry_key:
+            rejected.retry_at, rejected.retry_key = now + retry_after_s, (program.tenant, retry_key)
+            self._keys_by_retry_key.setdefault(rejected.retry_key, OrderedDict())[program.key] = (
+                None
+            )
+
+    def adopt_rejections(self, program: Program, request: Submit, now: float) -> None:
+        """Give the new `program` the entry of an equal request, which `request` retries.
+
+        Each request of a client without IDs names another program.
+        """
+        keys = self._keys_by_retry_key.get((program.tenant, request.retry_key))
+        while keys and not self.was_rejected(program):
+            rejected = self._rejected_programs[key := next(iter(keys))]
+            if now < rejected.retry_at and not request.is_retry:
+                return
+            self._forget_retry_key(key, rejected)
+            if now <= rejected.expires_at and not rejected.is_exported:
+                self._rejected_programs[program.key] = self._rejected_programs.pop(key)
+
+    def _forget_retry_key(self, key: str, rejected: RejectedProgram) -> None:
+        if rejected.retry_key is not None:
+            del self._keys_by_retry_key[rejected.retry_key][key]
+            if not self._keys_by_retry_key[rejected.retry_key]:
+                del self._keys_by_retry_key[rejected.retry_key]
+            rejected.retry_key = None
+
+    def record_further_admission(self, call: OpenCall, now: float) -> None:
+        """Count the retries of `call` as its wait in the shard."""
+        if wait_s := _take_rejected_wait_s(call.program, now):
+            call.record.admitted_at -= wait_s
+            call.phase_times = PhaseTimes(wait_s, shard_queue_s=wait_s)
+
+    def list_rejected_programs(self) -> list[tuple[str, RejectedProgram]]:
+        return list(self._rejected_programs.items())
 
     def was_rejected(self, program: Program) -> bool:
         return program.key in self._rejected_programs
@@ -124,18 +196,21 @@ class Statistics:
         if (rejected := self._rejected_programs.pop(key, None)) is None:
             return ProgramRejections(now, self.measure_history_s(now) < MAX_RETRY_INTERVAL_S)
         rejected.set_interval(None)
+        self._forget_retry_key(key, rejected)
         rejected.rejections.is_partial |= rejected.is_exported
         return rejected.rejections
 
     def _add_rejections(
         self, key: str, rejections: ProgramRejections, pool: PoolStatistics, now: float
-    ) -> None:
+    ) -> RejectedProgram:
         if len(self._rejected_programs) >= MAX_REJECTED_PROGRAMS:
-            _, evicted = self._rejected_programs.popitem(last=False)
+            evicted_key, evicted = self._rejected_programs.popitem(last=False)
+            self._forget_retry_key(evicted_key, evicted)
             self._complete_since = max(self._complete_since, evicted.rejected_at)
-        rejected = self._rejected_programs[key] = _RejectedProgram(rejections, now)
+        rejected = self._rejected_programs[key] = RejectedProgram(rejections, now)
         if is_overload(rejections.reason):
             rejected.set_interval(pool.get_interval())
+        return rejected
 
     def record_commit_end(self, now: float) -> None:
         assert self.commit_started_at is not None

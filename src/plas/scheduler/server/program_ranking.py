@@ -1,10 +1,11 @@
 """Selects a shard's first programs in the orders of the dashboard's tables."""
 
 from collections.abc import Callable, Generator, Iterable, Iterator
+from itertools import chain, islice
 from operator import attrgetter, itemgetter
 from typing import Any
 
-from plas.protocol.routing import get_public_id
+from plas.protocol.routing import get_public_id, split_program_key
 from plas.protocol.statistics import (
     SLOWDOWN_WINDOW_S,
     ProgramOrder,
@@ -12,7 +13,6 @@ from plas.protocol.statistics import (
     ProgramRankings,
     ProgramRow,
 )
-from plas.scheduler.core.admission_queue import WaitingProgram
 from plas.scheduler.shard import Shard
 from plas.scheduler.state.entities import Program
 from plas.scheduler.state.program_rows import ColumnGetters, build_row, create_column_getters
@@ -56,53 +56,66 @@ def rank_programs(
             lambda program: pools[program.get_member().model].statistics.mean_call_s, read_clock()
         )
 
-    live, waiting, waiting_count = _Leaders(query.order), _Leaders(query.waiting_order), 0
+    live, waiting_count = _Leaders(query.order), 0
+    waiting = [_Leaders(query.waiting_order), _Leaders(query.waiting_order)]  # By `is_batch`.
     for chunk in iterate_chunks(shard.programs.live.values()):
         getters = create_getters()
-        programs = [
-            program
-            for program in chunk
-            if program.record.is_batch == query.is_batch
-            and (not query.model or query.model in program.members)
-        ]
-        live.add_programs(programs, getters)
-        programs = list(filter(getters["wait_s"], filter(attrgetter("open_calls"), programs)))
-        waiting.add_programs(programs, getters)
-        waiting_count += len(programs)
+        chunk = [program for program in chunk if not query.model or query.model in program.members]
+        for is_batch, leaders in enumerate(waiting):
+            programs = [program for program in chunk if program.record.is_batch == is_batch]
+            if is_batch == query.is_batch:
+                live.add_programs(programs, getters)
+            programs = [item for item in programs if item.open_calls or item.rejected_wait]
+            programs = list(filter(getters["wait_s"], programs))
+            leaders.add_programs(programs, getters)
+            waiting_count += len(programs)
         yield
     rankings = ProgramRankings([], [], waiting_count)
-    for leaders, rows in ((live, rankings.rows), (waiting, rankings.waiting_rows)):
+    for leaders in (live, *waiting):
+        rows = rankings.rows if leaders is live else rankings.waiting_rows
         for chunk in iterate_chunks(map(itemgetter(1), leaders.items)):
             getters = create_getters()
             rows += (build_row(program, getters) for program in chunk)
             yield
     rankings.rows += query.order.select_rows(_list_ended_rows(shard, query, read_clock()))
     first_rows: list[ProgramRow] = []
-    first_waiting_rows: list[ProgramRow] = []
-    queued = shard.admission_queue.list_programs() if query.is_batch else []
-    for start in range(0, len(queued), CHUNK_LENGTH):
-        rows = _list_queued_rows(queued[start : start + CHUNK_LENGTH], query, read_clock())
-        first_rows = query.order.select_rows(first_rows + rows)
-        first_waiting_rows = query.waiting_order.select_rows(first_waiting_rows + rows)
+    first_waiting_rows: list[list[ProgramRow]] = [[], []]
+    for rows in _iterate_unadmitted_rows(shard, query, read_clock):
+        for is_batch, leading_rows in enumerate(first_waiting_rows):
+            class_rows = [row for row in rows if row.is_batch == is_batch]
+            if is_batch == query.is_batch:
+                first_rows = query.order.select_rows(first_rows + class_rows)
+            leading_rows[:] = query.waiting_order.select_rows(leading_rows + class_rows)
         rankings.waiting_count += len(rows)
         yield
     rankings.rows += first_rows
-    rankings.waiting_rows += first_waiting_rows
+    rankings.waiting_rows += chain(*first_waiting_rows)
     return rankings
 
 
-def _list_queued_rows(
-    programs: list[WaitingProgram], query: ProgramQuery, now: float
-) -> list[ProgramRow]:
-    """Return the rows of batch programs that wait for admission."""
-    rows = []
-    for waiting in programs:
-        (pool, tenant), wait_s = waiting.queue_key, now - waiting.started_at
-        if query.model in ("", pool.model):
-            names = tenant, get_public_id(waiting.program.program_id), (pool.model,)
-            slowdown = 1 + wait_s / pool.statistics.mean_call_s
-            rows.append(ProgramRow(*names, "awaiting admission", 0, 0, wait_s, slowdown, wait_s))
-    return rows
+def _iterate_unadmitted_rows(
+    shard: Shard, query: ProgramQuery, read_clock: Callable[[], float]
+) -> Iterator[list[ProgramRow]]:
+    """Yield chunks of the new programs that wait in the admission queue, or retry a rejection."""
+    queued = shard.admission_queue.list_programs()
+    rejected, now = shard.statistics.list_rejected_programs(), read_clock()
+    waits = chain(
+        ((item.program.key, item.queue_key[0].model, item.started_at, True) for item in queued),
+        (
+            (key, item.rejections.model, item.rejections.first_rejected_at, item.is_batch)
+            for key, item in rejected
+            if now <= item.expires_at and not item.is_exported
+        ),
+    )
+    while chunk := list(islice(waits, CHUNK_LENGTH)):
+        rows = []
+        for key, model, started_at, is_batch in chunk:
+            if query.model in ("", model) and (pool := shard.pools.by_model.get(model)):
+                (tenant, program_id), wait_s = split_program_key(key), now - started_at
+                names = tenant, get_public_id(program_id), (model,)
+                times = wait_s, 1 + wait_s / pool.statistics.mean_call_s, wait_s
+                rows.append(ProgramRow(*names, "awaiting admission", 0, 0, *times, is_batch))
+        yield rows
 
 
 def _list_ended_rows(shard: Shard, query: ProgramQuery, now: float) -> list[ProgramRow]:

@@ -55,9 +55,11 @@ def _measure_wait_s(call: OpenCall, now: float) -> float:
     return 0.0
 
 
-def _get_state(program: Program) -> str:
+def _get_state(program: Program, now: float) -> str:
     if program.open_calls:
         return "on engine" if program.attempts else "in shard"
+    if program.measure_rejected_wait_s(now):
+        return "awaiting admission"
     return "idle" if program.expects_calls() else "ended"
 
 
@@ -74,18 +76,20 @@ def create_column_getters(get_mean_call_s: Callable[[Program], float], now: floa
         return estimate_slowdown(program) or 1.0
 
     def measure_wait_s(program: Program) -> float:
-        return max([_measure_wait_s(call, now) for call in program.open_calls.values()] or [0.0])
+        waits_s = [_measure_wait_s(call, now) for call in program.open_calls.values()]
+        return max([program.measure_rejected_wait_s(now), *waits_s])
 
     return {
         "tenant": attrgetter("tenant"),
         "program_id": lambda program: get_public_id(program.program_id),
         "models": lambda program: tuple(program.members),
-        "state": _get_state,
+        "state": lambda program: _get_state(program, now),
         "call_count": attrgetter("record.call_count"),
         "service_us": attrgetter("record.attained_service_us"),
         "elapsed_s": measure_elapsed_s,
         "slowdown": measure_slowdown,
         "wait_s": measure_wait_s,
+        "is_batch": attrgetter("record.is_batch"),
     }
 
 

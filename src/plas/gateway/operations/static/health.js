@@ -34,7 +34,7 @@ export function listNotices({ problems, cells, models, resize_step: resizeStep, 
   const overloaded = cells.find(isOverloaded);
   if (overloaded) {
     const location = nameOverloaded("model", models, (item) => item.model) + nameOverloaded("cell", cells, (item) => item.cells[0]);
-    notices.push([`Overloaded${location}: rejecting new programs (${describeReason(overloaded.overload_reason)})`, "warning"]);
+    notices.push([`Overloaded${location}: rejecting requests (${describeReason(overloaded.overload_reason)})`, "warning"]);
   }
   if (resizeStep) notices.push([`Resizing: ${resizeStep}`, "notice"]);
   return notices.length ? notices : [["All shards serving", "healthy"]];

@@ -6,8 +6,7 @@ import { describeGap, formatTotal } from "./tables.js";
 
 const createLabel = (text) => createElement("span", { title: text }, text);
 
-function createButton(programId, { tenant, state }) {
-  if (state === "awaiting admission") return createLabel(programId); // It has no timeline yet.
+function createButton(programId, { tenant }) {
   const button = createElement("button", { title: programId }, programId);
   button.addEventListener("click", () => document.dispatchEvent(new CustomEvent("program", { detail: [tenant, programId] })));
   return button;
@@ -17,7 +16,7 @@ const COLUMNS = {
   "Program": textColumn("program_id", createButton),
   "Tenant": textColumn("tenant", createLabel),
   "Models": textColumn("models", (models) => createLabel(models.join(", "))),
-  "State": textColumn("state"),
+  "State": textColumn("state", (state, { is_batch: isBatch }) => state + (isBatch ? ", batch" : "")),
   "Calls": numberColumn("call_count", formatCompact),
   "Service": numberColumn("service_us", (serviceUs) => formatSeconds(serviceUs / 1e6)),
   "Elapsed": numberColumn("elapsed_s", formatSeconds),

@@ -8,7 +8,7 @@ const PHASES = {
   rejected: { label: "rejected", color: "brown" },
   earlier_calls: { label: "earlier calls", color: "blank" },
   dependencies: { label: "dependencies", color: "gray" },
-  shard_queue: { label: "shard queue", color: "red" },
+  shard_queue: { label: "shard queue and rejections", color: "red" },
   recovery: { label: "earlier attempts and commits", color: "purple" },
   engine_queue: { label: "engine queue", color: "amber" },
   running: { label: "on an engine", color: "blue" },
