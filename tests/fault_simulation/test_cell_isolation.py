@@ -22,6 +22,7 @@ from tests.fault_simulation.test_cell_outage import (
     start_outage,
     start_request,
 )
+from tests.fault_simulation.test_finalization import finalize_fleet
 from tests.fault_simulation.test_stale_stores import Fleet, start_fleet
 
 __all__ = ["fleet", "start_fleet"]
@@ -180,7 +181,7 @@ def patch_first_map(monkeypatch, fleet_version):
     monkeypatch.setattr("plas.admin.initialize.replace", build_map)
 
 
-@pytest.mark.parametrize("history", ["new", "upgraded"])
+@pytest.mark.parametrize("history", ["new", "upgraded", "finalized"])
 def test_fleet_from_0_5_0_on_makes_no_lookup_for_older_releases(start_fleet, monkeypatch, history):
     if history != "new":
         patch_first_map(monkeypatch, 5)
@@ -192,6 +193,8 @@ def test_fleet_from_0_5_0_on_makes_no_lookup_for_older_releases(start_fleet, mon
     fleet.has_engines = True
     fleet.start()
     fleet.simulation.run_for(10)
+    if history == "finalized":
+        finalize_fleet(fleet)
     requests = []
     for index in range(REQUEST_COUNT):
         content = [FILE_PART, {"type": "input_text", "text": str(index)}]
@@ -204,6 +207,21 @@ def test_fleet_from_0_5_0_on_makes_no_lookup_for_older_releases(start_fleet, mon
     requests = [r for r in requests if not get_cell(send_request(fleet, r).headers["x-program-id"])]
     start_outage(fleet)
     assert set(list_statuses(fleet, requests)) == {200}
+
+
+@pytest.mark.parametrize("fleet_version", [0, 5])
+def test_finalization_and_recovery_keep_the_origin(start_fleet, monkeypatch, fleet_version):
+    patch_first_map(monkeypatch, fleet_version)
+    fleet = start_fleet(2)
+    fleet.run_calls()
+    backup_path = fleet.back_up(1)
+    finalize_fleet(fleet)
+    assert fleet.read_slot_map(0).may_have_legacy_calls() == (not fleet_version)
+    fleet.stop(1)
+    fleet.restore(1, backup_path)
+    fleet.start(1, ["store"])
+    fleet.recover()
+    assert fleet.read_slot_map(1).may_have_legacy_calls() == (not fleet_version)
 
 
 def build_session_request(call_id, session_cell=0, program_cell=1, **fields):

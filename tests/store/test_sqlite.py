@@ -129,7 +129,9 @@ async def test_bad_configurations_are_rejected(servers: StoreServers, server: St
     server.kill()
     assert "--cell is 1" in read_startup_error([*server.command, "--cell", "1"])
     write_config(servers.config_path, msgspec.structs.replace(servers.config, shard_count=2))
-    assert "shard counts cannot change" in read_startup_error(server.command)
+    error = read_startup_error(server.command)
+    assert "shard counts cannot change" in error
+    assert "initial_cell_count" in error
 
 
 def test_other_schema_version_and_foreign_file_are_rejected(tmp_path: Path) -> None:

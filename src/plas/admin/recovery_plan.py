@@ -203,6 +203,7 @@ def _complete_map(
         fitted,
         version=version,
         fleet_version=max(slot_map.fleet_version for slot_map in all_maps),
+        initial_fleet_version=min(slot_map.get_initial_fleet_version() for slot_map in all_maps),
         max_body_bytes=max(slot_map.max_body_bytes for slot_map in all_maps),
         cells=add_addresses(fitted.cells),
         resize=resize,

@@ -48,7 +48,13 @@ async def finalize_upgrade(
             if not obstacles:
                 async with FleetStores(config, STORE_TIMEOUT_S) as stores:
                     await stores.migrate_schemas(slot_map.cells, PROTOCOL_VERSION)
-                await _wait_for_map(publish_map(fleet, slot_map, fleet_version=PROTOCOL_VERSION))
+                publication = publish_map(
+                    fleet,
+                    slot_map,
+                    fleet_version=PROTOCOL_VERSION,
+                    initial_fleet_version=slot_map.get_initial_fleet_version(),
+                )
+                await _wait_for_map(publication)
             elif time.monotonic() >= deadline:
                 raise ConfigError(f"cannot finalize the upgrade: {'; '.join(obstacles)}")
             else:

@@ -38,7 +38,8 @@ def check_layout(stored_layout: Layout, expected_layout: Layout) -> None:
     if stored_layout != expected_layout:
         raise StorePermanentError(
             f"the store was created for {stored_layout}, but the configuration has "
-            f"{expected_layout}; the initial cell and shard counts cannot change"
+            f"{expected_layout}; the initial cell and shard counts cannot change, so keep "
+            "`shard_count`, and set `initial_cell_count` before you add a cell"
         )
 
 
