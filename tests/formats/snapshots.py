@@ -71,6 +71,7 @@ DROPPABLE_FIELDS = {
     "protocol._ProgressBase": "it is sent only as part of `Progress`",
     "protocol.SlotMap.14": "only a fleet that begins at version 6 sets it",
     "protocol.Submit.41": "only a shard at fleet version 6 acts on it",
+    "protocol.Submit.42": "without it, a retry after a rejection waits for its own shard",
     "scheduler.AbandonmentRecord.03": "without it, a new owner cancels the call after 60 s",
     "scheduler.AttemptRecord.11": "without it, a recovered store charges a lost dispatch's ceiling",
     "scheduler.CallRecord.31": "without it, the prompt counts as retained",

@@ -175,6 +175,9 @@ class Submit(Request):
 
     A shard with an earlier version replies with a `Redirect`. One with a later version admits no
     call, so no call is admitted under a former root after a lookup there."""
+    retry_count: int = 0
+    """Of an SDK's diverted retry. It starts a program despite `requires_program` if the shard has
+    rejected the previous attempt."""
 
 
 class GetCall(Request):
