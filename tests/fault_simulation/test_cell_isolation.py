@@ -1,12 +1,15 @@
 """The outage of cell 1 stalls no program or gateway of cell 0, in whole fleets on virtual time."""
 
 import shutil
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from plas.admin.resize_connection import resize_fleet
 from plas.gateway.fallback_roots import derive_fallback_roots, list_fallback_roots
+from plas.policy.interface import Rejection
+from plas.policy.policy import PlasPolicy
 from plas.protocol.slots import CellEntry, build_initial_map, plan_assignment
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.test_cell_outage import (
@@ -160,6 +163,40 @@ def test_assistant_prefill_is_not_a_new_turn(fleet):
     fleet.simulation.run_for(5)
     end_outage(fleet)
     assert task.result().headers["x-program-id"] == conversation.program_ids[0]
+
+
+def build_attempt(conversation, retry_count):
+    return conversation.build_request({"x-stainless-retry-count": str(retry_count)})
+
+
+def reject_attempts(fleet, conversation, attempt_count):
+    with patch.object(PlasPolicy, "check_admission", return_value=Rejection("backlog", 5.0)):
+        for retry_count in range(attempt_count):
+            assert list_statuses(fleet, [build_attempt(conversation, retry_count)]) == [429]
+
+
+@pytest.mark.parametrize("kind", ["reply", "session with tools"])
+def test_retry_of_a_rejected_diverted_conversation_is_diverted(fleet, kind):
+    conversation = create_conversation(kind)
+    if "tools" in kind:
+        end_turn(fleet, conversation)
+    start_outage(fleet)
+    reject_attempts(fleet, conversation, 2)
+    fleet.restart_process(fleet.list_specs(0, ["gateway"])[0].name)
+    fleet.simulation.run_for(2)
+    create_conversation("reply", 1, 1).run_call(fleet, 10)  # The new gateway finds the cell out.
+    response = send_request(fleet, build_attempt(conversation, 2))
+    assert get_cell(response.headers["x-program-id"]) == 0
+
+
+def test_retry_waits_unless_its_previous_attempt_was_rejected(fleet):
+    conversation = create_conversation("reply")
+    start_outage(fleet)
+    reject_attempts(fleet, conversation, 1)
+    requests = [build_attempt(conversation, count) for count in (2, "x", "9" * 30)]
+    assert list_statuses(fleet, requests) == [None] * 3
+    send_request(fleet, build_attempt(conversation, 1))
+    assert list_statuses(fleet, [build_attempt(conversation, 1)]) == [None]
 
 
 class FleetWithLateEngines(Fleet):

@@ -13,6 +13,8 @@ ID_PATTERN = r"^[^\x00-\x1f\x7f-\x9f]+$"
 DERIVED_ID_PREFIX = "prompt-"
 PROGRAM_ID_HEADERS = (b"x-program-id",)
 CALL_ID_HEADERS = (b"x-call-id", b"idempotency-key")
+_RETRY_COUNT_HEADER = b"x-stainless-retry-count"
+_MAX_RETRY_COUNT_DIGITS = 9
 PROXY_REQUEST_ID_HEADER = b"x-plas-request-id"
 """A proxy gives each request a new value, and sends the same value again in a resend."""
 MESSAGES_PATH, RESPONSES_PATH, CHAT_PATH = "/v1/messages", "/v1/responses", "/v1/chat/completions"
@@ -52,7 +54,13 @@ def find_header_id(headers: dict[bytes, bytes], names: tuple[bytes, ...]) -> str
 
 
 def is_sdk_retry(headers: dict[bytes, bytes]) -> bool:
-    return headers.get(b"x-stainless-retry-count", b"0") != b"0"
+    return headers.get(_RETRY_COUNT_HEADER, b"0") != b"0"
+
+
+def parse_retry_count(headers: dict[bytes, bytes]) -> int:
+    """Return 0 if the header is absent or invalid."""
+    value = headers.get(_RETRY_COUNT_HEADER, b"")
+    return int(value) if value.isdigit() and len(value) <= _MAX_RETRY_COUNT_DIGITS else 0
 
 
 def generate_call_id(proxy_request_id: bytes | None = None) -> str:

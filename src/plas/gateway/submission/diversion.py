@@ -21,7 +21,7 @@ from plas.gateway.fallback_roots import (
     wait_while,
 )
 from plas.gateway.http.socket_exchange import PROXY_REQUEST_TIME_HEADER
-from plas.gateway.identifiers import bind_call_id
+from plas.gateway.identifiers import bind_call_id, parse_retry_count
 from plas.gateway.prompts import CallInput
 from plas.gateway.steps import Steps
 from plas.protocol.call_keys import build_successor_id, get_root
@@ -77,7 +77,8 @@ class Diversion:
         self._probe = probe
         self._add_whole_prompt = add_whole_prompt
         is_subagent = sender.session is not None and sender.session.is_subagent
-        self._is_new = not (_can_continue_program(call, submit) or submit.is_retry or is_subagent)
+        self._starts_program = not (_can_continue_program(call, submit) or is_subagent)
+        self._is_new = self._starts_program and not submit.is_retry
 
     def select_submit(self) -> Steps[Submit]:
         """Deliver the call if a probe finds its program. Otherwise return what starts one."""
@@ -99,10 +100,15 @@ class Diversion:
         target = self._select_target(home, fallbacks)
         # The gateway of an earlier attempt can have reached the shard that is out for this one.
         is_recent = (arrived_at or 0) > sender.exchange.started_at - MAX_FIRST_SEND_AGE_S
-        if target and self._is_new and is_recent and _has_arrived_in_outage(home, arrived_at):
+        can_divert = self._starts_program and is_recent and _has_arrived_in_outage(home, arrived_at)
+        if target and can_divert:
             if submit.base_key:  # The base of a new turn is in another program.
                 self._submit = yield from self._add_whole_prompt(self._restore())
-            return self._divert(target)
+            diverted = self._divert(target)
+            if not submit.is_retry:
+                return diverted
+            diverted.retry_count = parse_retry_count(sender.headers)
+            yield from self._probe(diverted, False)
         if submit.alias or submit.is_retry:
             missed_id = yield from self._probe(self._restore(), False)
             # A session whose first program has ended in its own shard has not begun elsewhere.
