@@ -12,6 +12,7 @@ from plas.policy.interface import Rejection
 from plas.policy.policy import PlasPolicy
 from plas.protocol.slots import CellEntry, build_initial_map, plan_assignment
 from tests.fault_simulation.fleet.history import Request
+from tests.fault_simulation.fleet.outages import TurnOutageScenario
 from tests.fault_simulation.test_cell_outage import (
     RETRY_HEADERS,
     SLOT_MAP,
@@ -165,6 +166,10 @@ def test_assistant_prefill_is_not_a_new_turn(fleet):
     assert task.result().headers["x-program-id"] == conversation.program_ids[0]
 
 
+def test_promises_hold_for_agents_with_several_turns_under_seeded_outages():
+    assert sum(TurnOutageScenario(seed).run()["diverted"] for seed in range(3)) > 0
+
+
 def build_attempt(conversation, retry_count):
     return conversation.build_request({"x-stainless-retry-count": str(retry_count)})
 
@@ -259,6 +264,23 @@ def test_finalization_and_recovery_keep_the_origin(start_fleet, monkeypatch, fle
     fleet.start(1, ["store"])
     fleet.recover()
     assert fleet.read_slot_map(1).may_have_legacy_calls() == (not fleet_version)
+
+
+def test_repeat_in_an_older_fleet_avoids_the_failed_cell_of_its_legacy_root(
+    start_fleet, monkeypatch
+):
+    patch_first_map(monkeypatch, 0)
+    fleet = start_fleet(2)
+    fleet.gateway_cell = 0
+    contents = ([FILE_PART, {"type": "input_text", "text": str(i)}] for i in range(REQUEST_COUNT))
+    bodies = ({"input": [{"role": "user", "content": c}], "max_output_tokens": 2} for c in contents)
+    requests = [Request("POST", "/v1/responses", {"x-call-id": "c"}, body) for body in bodies]
+    requests = [r for r in requests if not get_cell(send_request(fleet, r).headers["x-program-id"])]
+    start_outage(fleet)
+    assert set(list_statuses(fleet, requests)) == {200}
+    for request in requests:
+        request.headers["x-call-id"] = "new"
+    assert set(list_statuses(fleet, requests)) == {200, None}
 
 
 def build_session_request(call_id, session_cell=0, program_cell=1, **fields):

@@ -1,5 +1,7 @@
 """Backups that are restored during a later resize, in whole fleets on virtual time."""
 
+import asyncio
+
 import pytest
 
 from plas.admin import claims
@@ -7,12 +9,14 @@ from plas.admin.backup.sets import check_backup_set
 from plas.admin.recovery_plan import Loss
 from plas.admin.resize_connection import resize_fleet
 from plas.deploy.data_directory import CellSize
+from plas.gateway.moves import move_program
 from plas.gateway.stalled_resize import STALL_TIMEOUT_S
+from plas.protocol.moves import ExportProgram, Move, MoveOutcome, ProgramPage
 from plas.runtime.config import ConfigError
 from plas.scheduler.shard import Shard
 from tests.fault_simulation.test_recovery import STATEFUL_ROLES, expect_results, select_results
 from tests.fault_simulation.test_recovery_witnesses import interrupt_resize
-from tests.fault_simulation.test_resize_continuity import read_calls
+from tests.fault_simulation.test_resize_continuity import continue_conversations, read_calls
 from tests.fault_simulation.test_stale_stores import PROGRAM_IDS, SeparateRolesFleet, start_fleet
 
 __all__ = ["start_fleet"]
@@ -120,3 +124,36 @@ def test_backup_from_before_a_move_does_not_replace_that_of_its_source(start_fle
     fleet.recover()
     fleet.run_command(resize_fleet(fleet.config))
     expect_results(fleet, results, "c1")
+
+
+def test_follow_up_continues_the_program_of_a_further_source(start_fleet):
+    fleet = start_fleet(1, SeparateRolesFleet)
+    conversations = [[{"role": "user", "content": f"topic {key}"}] for key in PROGRAM_IDS]
+    program_ids = continue_conversations(fleet, conversations)
+    interrupt_resize(fleet, [2], "_finish_resize")
+    backup_path = fleet.back_up(0)
+    complete_resize(fleet, [2])
+    interrupt_resize(fleet, [0, 1], "_finish_resize")
+    restore_cells(fleet, [backup_path])
+    fleet.recover()
+    assert continue_conversations(fleet, conversations) == program_ids
+
+
+def test_alias_of_a_further_source_moves_the_latest_copy_first():
+    later_source, further_source, exports = (0, 1), (0, 0), []
+
+    async def fetch(cell, request):
+        if not isinstance(request, ExportProgram):
+            return MoveOutcome(0, "done")
+        if request.move.alias:
+            return MoveOutcome(0, "aliased", key="aliased")
+        exports.append((request.move.key, (cell, request.shard)))
+        return ProgramPage(0, 0, "stored")
+
+    move = Move("new", 1, 1, further_source, (1, 0), alias=b"reply")
+    assert asyncio.run(move_program(fetch, move, later_sources=[later_source])).status == "done"
+    assert exports == [
+        ("aliased", later_source),
+        ("aliased", further_source),
+        ("new", further_source),
+    ]

@@ -88,7 +88,7 @@ def test_only_one_shard_admits_a_call_id(start_fleet, monkeypatch, source_state)
         """Act as an owner whose log is from before release 0.5.0."""
         transferred_keys.TransferredKeys.__init__(keys, keys._slot_maps)
 
-    async def move_and_hold(fetch, move):
+    async def move_and_hold(fetch, move, **options):
         async def fetch_after_release(cell, request):
             if isinstance(request, ImportProgram) and not held_moves:
                 held_moves.append(move)
@@ -96,7 +96,7 @@ def test_only_one_shard_admits_a_call_id(start_fleet, monkeypatch, source_state)
                     await asyncio.sleep(0.01)
             return await fetch(cell, request)
 
-        return await move_program(fetch_after_release, move)
+        return await move_program(fetch_after_release, move, **options)
 
     async def send_copies(messages):
         held_moves.clear()

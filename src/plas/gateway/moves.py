@@ -1,6 +1,6 @@
 """Carries one program from its source shard to its target shard. It performs no I/O itself."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -14,13 +14,20 @@ from plas.protocol.moves import (
     PurgeProgram,
     ResizeRequest,
 )
+from plas.protocol.slots import ShardAddress
 
 Fetch = Callable[[int, ResizeRequest], Awaitable[AnyReply]]
 """Takes a cell and a request, and returns a shard's reply."""
 
 
-async def move_program(fetch: Fetch, move: Move, defers_calls: bool = False) -> MoveOutcome:
-    """Copy the program page by page."""
+async def move_program(
+    fetch: Fetch, move: Move, defers_calls: bool = False, later_sources: Sequence[ShardAddress] = ()
+) -> MoveOutcome:
+    """Copy the program page by page.
+
+    `later_sources` precede `move.source` among the slot's holders. They can have a later copy of
+    the program that `move.alias` names.
+    """
     (source_cell, source_shard), (target_cell, target_shard) = move.source, move.target
     outcome, is_stored = MoveOutcome(0, "incomplete"), False
     while outcome.status in ("incomplete", "other_program", "aliased", "retried"):
@@ -28,8 +35,10 @@ async def move_program(fetch: Fetch, move: Move, defers_calls: bool = False) -> 
             is_aliased, first_key = outcome.status == "aliased", outcome.key
             move = replace(move, alias=b"") if is_aliased else replace(move, retry_key=b"")
             first_move = replace(move, key=first_key, call_keys=(), alias=b"")
-            if (outcome := await move_program(fetch, first_move)).status != "done":
-                return replace(outcome, key=first_key)
+            for source in (*later_sources, move.source):
+                outcome = await move_program(fetch, replace(first_move, source=source))
+                if outcome.status != "done":
+                    return replace(outcome, key=first_key)
             outcome = MoveOutcome(0, "incomplete")
         elif outcome.key:
             move = replace(move, key=outcome.key, call_keys=(), alias=b"")

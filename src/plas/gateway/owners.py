@@ -6,6 +6,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from copy import copy
 from functools import partial
+from itertools import takewhile
 from typing import cast
 
 import msgspec
@@ -317,8 +318,10 @@ class Owners:
         try:
             fetch = partial(self.fetch, timeout_s=self.settings.outcome_timeout_s)
             outcome = MoveOutcome(0, "not_ready")
+            sources = self.slot_map.list_key_holders(move.key)[1:]
+            later_sources = list(takewhile(lambda source: source != move.source, sources))
             with suppress(HttpError):  # The waiting requests have their own deadlines.
-                outcome = await move_program(fetch, move)
+                outcome = await move_program(fetch, move, later_sources=later_sources)
             if outcome.status == "not_ready":
                 await asyncio.sleep(REDIRECT_DELAY_S)
             return outcome

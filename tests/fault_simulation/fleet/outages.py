@@ -102,3 +102,36 @@ class OutageScenario(FleetScenario):
     def _check_histories(self):
         super()._check_histories()
         self.counts["diverted"] += sum(agent.check_program() for agent in self.agents)
+
+
+class TurnAgent(OutageAgent):
+    """A stock client with tools, whose turn ends at half of its replies."""
+
+    def __init__(self, deployment, name):
+        super().__init__(deployment, name)
+        if self.is_stock:
+            self.history.kind = self._rng.choice(("session", "tool_calls"))
+            self._uses_tools, self._generated_share = True, 1
+
+    def check_program(self):
+        """Return whether a later turn was diverted."""
+        calls = [call for call in self.history.calls if call.program_id]
+        is_diverted = False
+        for previous, call in pairwise(calls if self.is_stock else ()):
+            if "tool_calls" in previous.request.body["simulation"]:
+                assert call.program_id == previous.program_id, (
+                    f"P3: {self.history.name} has left its turn at {call.first_sent_at:.3f} s"
+                )
+            else:
+                is_diverted |= find_bound_root(call.call_id) is not None
+        return is_diverted
+
+    def _plan_call(self, index):
+        call = super()._plan_call(index)
+        if self.is_stock and self._rng.random() < 0.5:
+            del call.request.body["simulation"]["tool_calls"]
+        return call
+
+
+class TurnOutageScenario(OutageScenario):
+    agent_type = TurnAgent

@@ -1,11 +1,12 @@
 """Looks for a call where an earlier release has stored it, and compares it as that release did."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from plas.gateway.call_sender import CallSender
 from plas.gateway.compatible.requests import CompletionRequest
 from plas.gateway.compatible.responses_chain import find_tools_message
 from plas.gateway.compatible.sender import CompletionSender
+from plas.gateway.fallback_roots import locate_root
 from plas.gateway.hashing import KEY_BYTES, KEY_ID_BYTES, bind_instructions, matches_body_mac
 from plas.gateway.http.exchange import HttpError
 from plas.gateway.legacy.roots import list_legacy_roots
@@ -30,11 +31,13 @@ def deliver_legacy_call(
     *,
     known_roots: Collection[str] = (),
     rejection: HttpError | None = None,
+    look_up_own_root: Callable[[], Steps[None]] | None = None,
 ) -> Steps[None]:
     """Deliver the call of an earlier release that the request repeats, or else return.
 
     With `call`, only that one is compared. Otherwise the search covers each root that an earlier
     release has chosen, except `known_roots`, and another body there raises `rejection` or 422.
+    `look_up_own_root` precedes the wait for an unavailable root, which a repeat then does not need.
     """
     if call is not None:
         if sender.identify() and (yield from _is_repeat(sender, call)):
@@ -46,6 +49,9 @@ def deliver_legacy_call(
             yield from _search_parent_program(sender)
             return
         for root in sorted((yield from list_legacy_roots(sender)) - {*map(get_root, known_roots)}):
+            location = locate_root(sender.gateway.owners, sender.tenant, root)
+            if look_up_own_root and not location.is_available():
+                yield from look_up_own_root()
             call = yield from sender.look_up(root)
             if call is not None and call.request_hash is None:
                 yield from deliver_legacy_call(sender, call)

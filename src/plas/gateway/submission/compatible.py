@@ -199,7 +199,8 @@ class Submission(CompletionSender):
             if not all(locate(get_root(other_id)).is_available() for other_id in other_ids):
                 other_ids.insert(0, own_id)  # A repeat then needs no other shard than its call's.
             yield from deliver_if_admitted(self, other_ids)
-        yield from deliver_legacy_call(self, known_roots=program_ids)
+        look_up = partial(deliver_if_admitted, self, [submit.program_id])
+        yield from deliver_legacy_call(self, known_roots=program_ids, look_up_own_root=look_up)
 
     def _translate_new_messages(self) -> Steps[tuple[CompletionRequest, Submit]]:
         # A reply alias includes the input that precedes the last output.

@@ -112,7 +112,7 @@ class SlotGuard:
             knows_program = (is_present and not is_deletion) or self._is_absent(source, key)
             if knows_program and (not call_keys or self._is_absent(source, call_keys)):
                 continue
-            # In a further source, an alias or a retry could select an outdated copy of a program.
+            # In a further source, a retry could select an outdated copy of a program.
             lookup = None if index else submit
             move = Move(
                 key,
@@ -121,7 +121,7 @@ class SlotGuard:
                 source,
                 self.address,
                 call_keys,
-                lookup.alias if lookup and lookup.alias and not expects_calls() else b"",
+                submit.alias if submit and submit.alias and not expects_calls() else b"",
                 lookup.retry_key if lookup else b"",
                 lookup is not None and lookup.is_retry,
                 is_deletion,
