@@ -19,6 +19,35 @@ so the difficulty is to find that program again from a follow-up that names only
   and only one that arrived after the loss is diverted.
 - **A new conversation waits in the gateway** during the first 6 s, unsent, so that it can still be diverted.
 
+## Later extensions
+
+- **A moving slot** is out while any of its holders is, because its new shard admits no program before the source has answered.
+- **A new turn** is diverted. A reply without tool calls ends a program whose requests offer tools, so the next turn starts a new one
+  in any cell. Without tools, the history continues the failed cell's program, and diverting it would reset its service.
+- **A rejected diverted request.** The fallback shard keeps the retry key and the next attempt's number for 5 minutes. That attempt
+  alone can start a program there. Without the number, attempt 3 could run beside an attempt 2 that has reached the cell through
+  another gateway. A table in the gateway would have needed no field, but a proxy sends the retry to any gateway.
+- **Two further roots.** After one cell had become two, all four fallback roots shared the root's cell for 1 conversation in 16.
+  A shard that gives up slots keeps its first ones, so of twelve more candidates, those with the lowest and the highest slot offset are used.
+  That fails only if all twelve share the cell, and costs two probes instead of twelve. Listing the roots takes 32 to 48 µs instead of 7 to 13,
+  on a loaded machine. A list that grew only while the first four shared a cell would lose its programs at the next resize.
+
+## What must still wait
+
+In each case, two histories look the same to every node outside the failed cell, and running the request is wrong in one of them.
+
+| Request | The other history | Running it there would |
+|---|---|---|
+| A retry after that cell's 429 | The cell has admitted the attempt. The SDK's retry has the same bytes, and can reach another gateway | Run the call twice |
+| A history without tools | The cell has that conversation's active program | Reset its service |
+| A new call ID in a moving slot | The source has admitted the ID in another program of the root | Run the ID twice |
+| A new call ID whose former root is there | An earlier release has admitted the ID there | Run the ID twice |
+| The first call of an explicit program in a session | The cell of its ID has the program | Start a second program of that ID |
+
+Only a copy of the cell's call keys elsewhere would tell the third and the fourth pair apart. That was not built; see
+[canonical-call-keys.md](canonical-call-keys.md#what-remains). The wait of 3 to 6 s for a lost fallback shard also stays, since seeds 120 and 130 below
+split a program without it. New turns no longer take it.
+
 ## Results
 
 The failure rig: 2 cells, 6 mock servers at load 0.7, the stock OpenAI client behind nginx, and an outage of 120 s, on a shared machine.

@@ -13,8 +13,8 @@ order is the current one. Only a recovery creates more than two, from the latest
 
 - The target asks one source after the other, and keeps the first copy that it gets. A deletion purges all of them.
 - The coordinator sweeps all first sources before any second one.
-- A move from a further source carries no alias and no retry key, which could select an outdated copy of another program. Its
-  call keys cannot, because a later copy has all keys of an earlier one.
+- A move from a further source carries no retry key, which could select an outdated copy of another program. Its call keys
+  cannot, because a later copy has all keys of an earlier one. The program that its alias selects moves from each source in order.
 - Every further source is a recovered store, so it serves none of those programs.
 
 A node of 0.5.0 would drop the field. Before finalization, a recovery therefore keeps one source, and names the loss.

@@ -20,6 +20,7 @@ character in an ID, so no stored key changes its slot, and no client can name th
 - **The gateway follows it** in `Owners`, for every kind of request. Above that layer, and in response IDs, only the client's ID exists.
 - **A request with the header guesses.** If it continues a call, or is no submission, it goes to the stored ID first, and cannot
   create a program there. A program exists under that ID only after its record was committed, so a hit needs no confirmation.
+- **In an outage,** a request with the header goes first to whichever of the two shards is available.
 - **Late changes** are checked at the record too, because only that shard knows that a resubmission has got 404.
 - **The cache.** A new program inherits the engines of the session's last result. The first program to do so consumes the hint, so
   subagents that start together are placed by their prefixes. A finish counts as the end of a turn: the contexts are released

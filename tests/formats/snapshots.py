@@ -69,7 +69,7 @@ DROPPABLE_FIELDS = {
     "protocol.Progress.13": "without it, a cancelled stream's prompt is estimated",
     "protocol.Progress.14": "without it, a new stream can start at any report",
     "protocol._ProgressBase": "it is sent only as part of `Progress`",
-    "protocol.SlotMap.14": "only a fleet that begins at version 6 sets it",
+    "protocol.SlotMap.14": "without it, a gateway makes the lookups for earlier releases",
     "protocol.Submit.41": "only a shard at fleet version 6 acts on it",
     "protocol.Submit.42": "without it, a retry after a rejection waits for its own shard",
     "scheduler.AbandonmentRecord.03": "without it, a new owner cancels the call after 60 s",

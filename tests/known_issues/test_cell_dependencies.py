@@ -40,7 +40,7 @@ def test_history_without_tools_avoids_a_failed_cell(start_fleet, has_history):
         assert statuses == [200]
 
 
-@mark_open_bug("a retry does not say that its first attempt was rejected")
+@mark_open_bug("only the failed cell knows that it has rejected the first attempt")
 def test_retry_of_a_rejected_conversation_avoids_a_failed_cell(start_fleet):
     fleet, conversation = start_connected_fleet(start_fleet), create_conversation("reply")
     with patch.object(PlasPolicy, "check_admission", return_value=Rejection("backlog", 5.0)):

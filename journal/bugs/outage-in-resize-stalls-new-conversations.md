@@ -1,0 +1,16 @@
+# New conversations waited for a failed cell
+
+Found by a model, testing 0.5.0.
+
+**Symptom.** With the source of a resize down, new conversations in its reassigned slots got 503. After a resize, 1 in 16 waited too. So did
+every new turn of an agent, and the retry of a diverted request that had got 429.
+
+**Cause.** The gateway checked only the slot's new shard, had four fallback roots that could all share the cell, and diverted no request
+with a history or a retry count.
+
+**Fix.** See the [later extensions](../cell-outage.md#later-extensions).
+
+**Cost.** In a resized fleet, an untagged call takes about 30 µs more, and a new program two more probes in the hour after a diversion. A
+new turn is diverted even if its session's program is still active in the failed cell. `Submit` has one more field.
+
+**Tests.** tests/fault_simulation/test_cell_isolation.py.
