@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 
 from plas.cli.options import parse_positive_int
 from plas.engine.adapter.server_info import ServerKind, ServerSettings
-from plas.engine.discovery.dns import poll_addresses
+from plas.engine.discovery.dns import DnsSource
 from plas.engine.discovery.source import Source
 from plas.runtime.config import ConfigError
 
@@ -97,7 +97,7 @@ def build_discovery_source(arguments: argparse.Namespace) -> Source | None:
             "--server-dns and --server-selector exclude --server-url and --standalone"
         )
     if arguments.server_dns:
-        return partial(poll_addresses, arguments.server_dns)
+        return DnsSource(arguments.server_dns)
     if not arguments.server_selector.strip():
         raise ConfigError("--server-selector is empty, and would select every pod")
     try:
