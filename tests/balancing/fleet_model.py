@@ -20,6 +20,7 @@ class Engine:
     is_server: bool = False
     variants: tuple = ()
     is_context_assumed: bool = False
+    missing_capabilities: tuple = ()
 
 
 class FleetModel:
@@ -72,6 +73,7 @@ class FleetModel:
                     name, f"host-{engine.cell}", *fields, shard != engine.shards[0], engine.variants
                 )
                 item.is_context_assumed = engine.is_context_assumed
+                item.missing_capabilities = engine.missing_capabilities
                 pools[shard].engines.append(item)
         return LoadReport([ShardReport(shard, {MODEL: pool}) for shard, pool in pools.items()])
 

@@ -24,7 +24,8 @@ def test_one_engine_serves_every_shard_for_ever():
     fleet = build_fleet(0, 0, 1, 0)
     fleet.run_for(1)
     assert fleet.count_loans() == 3
-    assert fleet.reply.models == {MODEL: ModelSummary(1, 1000)}
+    lengths = {"chat": 1000, "tools": 1000}
+    assert fleet.reply.models == {MODEL: ModelSummary(1, 1000, capabilities=lengths)}
     assert not fleet.run_for(2 * SETTLE_S)
     assert fleet.count_primaries() == [0, 0, 1, 0]
 
@@ -50,6 +51,14 @@ def test_server_without_a_stated_context_does_not_replace_the_longest_stated_one
     fleet.add_engines((1, 0), 1, context_tokens=8000, is_context_assumed=True)
     fleet.run_for(2)
     assert fleet.count_loans() == 2
+    assert not fleet.run_for(SETTLE_S)
+
+
+def test_every_shard_keeps_an_engine_with_each_capability():
+    fleet = build_fleet(1, 0)
+    fleet.add_engines((1, 0), 1, missing_capabilities=("tools",))
+    fleet.run_for(2)
+    assert fleet.engines["engine-0"].shards == [(0, 0), (1, 0)]
     assert not fleet.run_for(SETTLE_S)
 
 

@@ -1,13 +1,16 @@
 """A shard's decisions about a variant that only some of its engines list."""
 
 import pytest
+from msgspec.structs import replace
 
 from plas.protocol.engines import (
     CONTEXT_OVERFLOW_PREFIX,
     UNLISTED_VARIANT_CAUSE,
     Dispatch,
     EngineFailed,
+    EngineStatus,
 )
+from plas.protocol.models import ModelEntry, ModelTable
 from plas.scheduler.pools.variants import LISTING_DELAY_S
 
 UNLISTED = {"outcome": "failed", "reason": UNLISTED_VARIANT_CAUSE, "variant": "sql"}
@@ -99,3 +102,51 @@ def test_first_call_under_a_name_waits_for_the_listings_of_all_servers(adapter_h
     harness.submit("c1", model_name="new")
     assert len(harness.complete_all()) == 1
     assert [harness.get_call(f"c{index}").model == "new" for index in range(2)] == [is_loaded] * 2
+
+
+def build_two_models(build_harness, large_aliases=()):
+    """Return the host of the first model, which lists the variant."""
+    harness = build_harness(spec_fields={"model": "small", "variants": ("sql",)})
+    models = (ModelEntry("small", (), False), ModelEntry("large", large_aliases, False))
+    harness.shard.apply_model_table(ModelTable(version=1, models=models), harness.now)
+    harness.advance(5, harness.host)
+    return harness
+
+
+@pytest.mark.parametrize("fields", [{"model_name": "sql"}, {"parent": "c0"}])
+@pytest.mark.parametrize("is_takeover", [False, True])
+def test_program_follows_its_variant_to_another_model(build_harness, fields, is_takeover):
+    harness = build_two_models(build_harness)
+    harness.submit("c0", model_name="sql")
+    harness.host.complete_next()
+    harness.host.spec = replace(harness.host.spec, variants=())
+    harness.host.report(EngineStatus(0, 0, 0, 0, spec=harness.host.spec))
+    harness.advance(5, harness.host)
+    if is_takeover:
+        table = harness.shard.pools.table
+        harness.restart()
+        harness.shard.apply_model_table(table, harness.now)
+    large_host = harness.add_host(model="large", variants=("sql",))
+    harness.advance(10, harness.host, large_host)
+    harness.submit("c1", **fields)
+    assert large_host.complete_next().variant == "sql"
+    assert harness.submit("c0", model_name="sql")[0].call.status == "completed"
+
+
+def test_glob_of_another_model_does_not_answer_for_an_unloaded_variant(build_harness):
+    harness = build_two_models(build_harness, ("*",))
+    harness.host.report(EngineStatus(0, 0, 0, 0, spec=replace(harness.host.spec, variants=())))
+    large_host = harness.add_host(model="large")
+    harness.advance(10, harness.host, large_host)
+    assert harness.submit("c0", model_name="sql")[0].code == "model_not_found"
+
+
+@pytest.mark.parametrize("drain", ["none", "aliases", "servers"])
+def test_new_programs_of_a_variant_leave_a_drained_model(build_harness, drain):
+    harness = build_two_models(build_harness, ("agent",) * (drain == "aliases"))
+    large_host = harness.add_host(model="large", variants=("sql",))
+    if drain == "servers":
+        harness.host.report(EngineFailed(0))
+    harness.advance(2, harness.host, large_host)
+    harness.submit("c0", model_name="sql")
+    assert harness.complete_all() == [(harness.host if drain == "none" else large_host).peer]

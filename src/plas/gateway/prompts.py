@@ -270,6 +270,7 @@ class PromptEncoder:
         sampling.truncates_prompt = call.truncates_prompt
         sampling.returns_token_data = call.returns_token_data
         sampling.is_text_completion = call.is_text_completion
+        sampling.offers_tools = call.offers_tools() and parameters.tool_choice != "none"
         if parameters.max_tokens and not (call.can_lower_max_tokens or call.truncates_prompt):
             sampling.has_exact_max_tokens = True
         sampling.has_default_max_tokens = not parameters.max_tokens

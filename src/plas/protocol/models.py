@@ -53,7 +53,8 @@ def find_model(
 ) -> int | None:
     """Return the index of the model that has the name, exactly that alias, or that variant.
 
-    Otherwise the longest matching glob decides. `variants` has the indexes of `models`.
+    Otherwise the longest matching glob decides. `variants` has the indexes of `models`. Among
+    models with the variant, one without an alias is last, because a rollout has moved those.
     """
     served = {index: model for index, model in enumerate(models) if not model.is_retired}
     for index, model in served.items():
@@ -70,6 +71,8 @@ def find_model(
         if fnmatchcase(requested_name, alias)
     ]
     matches += (
-        (1, 0, i) for i, names in enumerate(variants) if i in served and requested_name in names
+        (1, int(not served[index].aliases), index)
+        for index, names in enumerate(variants)
+        if index in served and requested_name in names
     )
     return min(matches)[-1] if matches else None

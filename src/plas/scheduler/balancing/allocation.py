@@ -5,6 +5,7 @@ from operator import attrgetter
 from statistics import fmean
 
 from plas.protocol.balancing import AttachedEngine, Order, PoolReport
+from plas.protocol.capabilities import CAPABILITIES
 from plas.protocol.slots import ShardAddress
 
 
@@ -49,6 +50,14 @@ class Allocation:
         """The longest context of all engines."""
         self.longest_groups = _group_longest_engines(list(self.engines.values()))
         """A shard needs an engine of each, because any of them can hold the longest prompt."""
+        self.capabilities: dict[str, int] = {}
+        """The `ModelSummary.capabilities`."""
+        for name in CAPABILITIES:
+            capable = [x for x in self.engines.values() if name not in x.missing_capabilities]
+            if capable:
+                self.capabilities[name] = max(item.context_tokens for item in capable)
+            if len(capable) < len(self.engines):
+                self.longest_groups[:0] = _group_longest_engines(capable)
         by_context = sorted(self.engines.values(), key=attrgetter("context_tokens"))
         self.variants = {name: item.context_tokens for item in by_context for name in item.variants}
         """The `ModelSummary.variants`."""

@@ -177,6 +177,7 @@ class Balancer:
                 has_servers,
                 allocation.variants,
                 former_variants,
+                allocation.capabilities,
             )
             for order in planner.plan_orders(allocation, slot_map, now) if engines else ():
                 self._orders[order.shard].append(order)

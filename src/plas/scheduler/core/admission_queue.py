@@ -48,6 +48,8 @@ def _strip_call(call: OpenCall, program: Program) -> OpenCall:
         call.record.sampling.max_tokens,
         has_default_max_tokens=call.record.sampling.has_default_max_tokens,
         context_tokens=call.record.sampling.context_tokens,
+        is_text_completion=call.record.sampling.is_text_completion,
+        offers_tools=call.record.sampling.offers_tools,
     )
     record = msgspec.structs.replace(call.record, segments=b"", sampling=sampling)
     return OpenCall(

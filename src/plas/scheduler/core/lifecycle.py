@@ -7,6 +7,7 @@ sequence number exceeds theirs (P2).
 from collections.abc import Callable
 
 from plas.protocol.calls import AnyReply, Call, CallStatus
+from plas.protocol.capabilities import UNANNOUNCED_TOOLS_CAUSE
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.engines import CONTEXT_OVERFLOW_PREFIX, UNLISTED_VARIANT_CAUSE, Finished
 from plas.protocol.failures import contain_statistics_errors
@@ -196,6 +197,8 @@ class Lifecycle:
                 pool.engines.variants.add_name(report.variant, now)
             if report is not None and report.outcome == "completed":
                 pool.outcomes.record_completion(call, report, now)
+                if attempt.engine is not None and attempt.engine.spec.missing_capabilities:
+                    pool.engines.record_incapable_engine(call, attempt.engine.spec, now)
             if report is None and call.loss_count < MAX_LOSS_COUNT:
                 pool.runnable_calls.enqueue_call(call, now)
             elif report is None:
@@ -216,8 +219,12 @@ class Lifecycle:
         if report.finish_reason == UNLISTED_VARIANT_CAUSE:
             pool.engines.record_engines(now)
             can_retry = pool.engines.variants.is_expected(report.variant, now)
+        elif report.finish_reason == UNANNOUNCED_TOOLS_CAUSE:
+            call.record.sampling.offers_tools = can_retry = True
         elif report.outcome == "failed":
-            can_retry = self._require_larger_context(call, engine, report)
+            can_retry = self._require_larger_context(call, engine, report) or (
+                engine is not None and pool.engines.record_incapable_engine(call, engine.spec, now)
+            )
         else:
             can_retry = record_failure(call, report, pool.outcomes, now)
         if not can_retry:

@@ -8,6 +8,7 @@ from plas.protocol.calls import Submit
 from plas.scheduler.core.submission import RequestError, iterate_records
 from plas.scheduler.pools.pool import ModelPool
 from plas.scheduler.pools.registry import ModelPools
+from plas.scheduler.pools.variants import Availability
 from plas.scheduler.state.entities import ANY_ALIAS, OpenCall, Program
 from plas.scheduler.state.records import CallRecord, CallSummary
 
@@ -21,6 +22,13 @@ def select_pool(pools: ModelPools, program: Program, request: Submit) -> ModelPo
     """Return the pool for a new call, or raise `RequestError`."""
     if (pool := _find_pool(pools, program, request)) is None:
         raise build_model_error(pools, request.model_name)
+    if not (variants := pool.engines.variants):
+        return pool
+    name = _get_variant_name(program, request)
+    if variants.get_availability(name) is Availability.UNLOADED:  # It can have moved.
+        other = pools.resolve_name(name)
+        if other and other.engines.variants.get_availability(name) > Availability.UNLOADED:
+            return other
     return pool
 
 
@@ -28,9 +36,7 @@ def select_variant(pool: ModelPool, program: Program, request: Submit, now: floa
     """Return the variant of `pool` for a new call, or "". Raises `RequestError`."""
     if not (variants := pool.engines.variants):
         return ""
-    origin = None if request.model_name else _find_origin(program, request)
-    name = origin.variant if origin else request.model_name
-    if name not in variants:
+    if (name := _get_variant_name(program, request)) not in variants:
         return ""
     if not variants.is_expected(name, now):
         raise RequestError("model_not_found", f"no server lists the model {name!r} any more")
@@ -123,6 +129,11 @@ def check_only_model(pools: ModelPools, program: Program, name: str) -> None:
 def _build_reuse_error(request: Submit, model: str) -> RequestError:
     message = f"call {request.call_id!r} was already submitted to the model {model!r}"
     return RequestError("call_id_reused", message)
+
+
+def _get_variant_name(program: Program, request: Submit) -> str:
+    origin = None if request.model_name else _find_origin(program, request)
+    return origin.variant if origin else request.model_name
 
 
 def _get_bound_model(program: Program, name: str) -> str | None:

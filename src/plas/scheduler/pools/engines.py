@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable
 from operator import attrgetter
-from typing import Self
 
 from msgspec.structs import replace
 
@@ -13,9 +12,12 @@ from plas.policy.eligibility import (
     may_truncate_output,
 )
 from plas.protocol.balancing import ModelSummary
+from plas.protocol.capabilities import get_needed_capability
 from plas.protocol.engines import SIMULATED_MODEL, Dispatch, EngineSpec
 from plas.protocol.segments import find_context_overflow
 from plas.protocol.settings import Limits
+from plas.scheduler.pools.capabilities import PoolCapabilities
+from plas.scheduler.pools.recent_maximum import RecentMaximum
 from plas.scheduler.pools.variants import RESTART_TIMEOUT_S, PoolVariants
 from plas.scheduler.state.entities import EngineHandle, OpenCall
 from plas.scheduler.state.hosts import HostLinks, is_responsive
@@ -33,35 +35,7 @@ count. It would need over 32 bytes per token to fit, and a server stalls while i
 MIN_REFUSED_TRUNCATED_TOKENS = 524_288
 """It replaces `MIN_REFUSED_TOKENS` for a prompt that may be truncated."""
 
-_get_offer = attrgetter("spec.context_tokens", "spec.variants")
-
-
-class RecentMaximum:
-    """The maximum of the values that were recorded in the last `window_s`."""
-
-    def __init__(self, window_s: float) -> None:
-        self.window_s = window_s
-        self._samples: list[tuple[int, float]] = []
-        """Values in descending order, each with the last time at which it was recorded."""
-
-    @classmethod
-    def restore(cls, window_s: float, value: int, superseded_at: float | None, now: float) -> Self:
-        """`value` and `superseded_at` are the result of `build_record`."""
-        recent = cls(window_s)
-        recent.record_value(value, min(superseded_at or now, now))
-        recent.record_value(0, now)
-        return recent
-
-    def record_value(self, value: int, now: float) -> None:
-        samples = [s for s in self._samples if s[0] > value and now - s[1] < self.window_s]
-        self._samples = [*samples, (value, now)]
-
-    def get_maximum(self) -> int:
-        return self._samples[0][0] if self._samples else 0
-
-    def build_record(self) -> tuple[int, float | None]:
-        """Return the maximum, and when it was last recorded unless it is the latest value."""
-        return self.get_maximum(), self._samples[0][1] if len(self._samples) > 1 else None
+_get_offer = attrgetter("spec.context_tokens", "spec.variants", "spec.missing_capabilities")
 
 
 class PoolEngines:
@@ -77,6 +51,7 @@ class PoolEngines:
         self.context_tokens = RecentMaximum.restore(
             window_s, record.context_tokens, record.context_lost_at, now
         )
+        self.capabilities = PoolCapabilities(window_s)
         self._variant_contexts = {
             name: RecentMaximum.restore(window_s, *context, now)
             for name, context in zip(record.variants, record.variant_contexts, strict=False)
@@ -153,9 +128,11 @@ class PoolEngines:
 
     def needs_absent_context(self, call: OpenCall) -> bool:
         """Return whether only a recent server, or another shard's, has the context for `call`."""
+        if self.capabilities.needs_absent_engine(call):
+            return True
         if (usable_tokens := self._insufficient_contexts.get(call.record.variant)) is None:
             return False
-        longest_tokens = self._get_recent_context_tokens(call.record.variant)
+        longest_tokens = self._get_longest_tokens(call)
         return compute_needed_tokens(call, longest_tokens) > usable_tokens
 
     def record_overflow(self, call: OpenCall, spec: EngineSpec) -> bool:
@@ -165,12 +142,23 @@ class PoolEngines:
         else:
             call.min_context_tokens = spec.context_tokens or self._limits.context_tokens
         variant, min_tokens = call.record.variant, call.min_context_tokens
+        if 0 < self.capabilities.get_context_tokens(call) <= min_tokens:
+            return False
         if min_tokens and self.is_context_absent(min_tokens, variant):
             return True
-        return min_tokens < self._limits.context_tokens and any(
-            is_offered(engine.spec, variant, call.overflowed_engines)
-            and get_context_length(engine.spec) > min_tokens
-            for engine in self.usable
+        return min_tokens < self._limits.context_tokens and (
+            self.capabilities.needs_absent_engine(call)
+            or any(get_context_length(x.spec) > min_tokens for x in self._list_engines(call))
+        )
+
+    def record_incapable_engine(self, call: OpenCall, spec: EngineSpec, now: float) -> bool:
+        """Return whether `spec` lacks the capability that `call` needs, and another can have it."""
+        if (name := get_needed_capability(call.record.sampling)) not in spec.missing_capabilities:
+            return False
+        self.capabilities.record_need(name, now)
+        self.record_engines(now)
+        return self.capabilities.needs_absent_engine(call) or any(
+            name not in engine.spec.missing_capabilities for engine in self._list_engines(call)
         )
 
     def require_overflow_report(self, call: OpenCall, spec: EngineSpec, dispatch: Dispatch) -> None:
@@ -178,7 +166,7 @@ class PoolEngines:
 
         The estimate of the prompt can be too low, and the call then moves to a longer context.
         """
-        longest_tokens = self._get_recent_context_tokens(call.record.variant)
+        longest_tokens = self._get_longest_tokens(call)
         if call.overflowed_engines or get_context_length(spec) >= longest_tokens:
             return
         dispatch.longest_context_tokens = longest_tokens
@@ -215,6 +203,21 @@ class PoolEngines:
         fleet_tokens = self.fleet.context_tokens if self.fleet.has_servers else 0
         self.context_tokens.record_value(max(own_tokens, fleet_tokens), now)
         self._record_insufficient_contexts(own_lengths | {"": own_tokens})
+        if self.had_servers:
+            specs, limit_tokens = [item.spec for item in self.usable], self._limits.context_tokens
+            self.has_new_context_shortage |= self.capabilities.record_engines(
+                specs, self.fleet.capabilities, limit_tokens, now
+            )
+
+    def _list_engines(self, call: OpenCall) -> list[EngineHandle]:
+        variant, overflowed_engines = call.record.variant, call.overflowed_engines
+        engines = [x for x in self.usable if is_offered(x.spec, variant, overflowed_engines)]
+        name = get_needed_capability(call.record.sampling)
+        return [x for x in engines if name not in x.spec.missing_capabilities] or engines
+
+    def _get_longest_tokens(self, call: OpenCall) -> int:
+        tokens = self._get_recent_context_tokens(call.record.variant)
+        return min(tokens, self.capabilities.get_context_tokens(call) or tokens)
 
     def _record_insufficient_contexts(self, own_lengths: dict[str, int]) -> None:
         contexts = {

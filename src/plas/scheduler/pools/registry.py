@@ -8,8 +8,8 @@ from plas.policy.heap import KeyedHeap
 from plas.protocol.models import ModelEntry, ModelTable, find_model
 from plas.protocol.settings import TenantSettings
 from plas.scheduler.log.replay import Replay
-from plas.scheduler.pools.engines import RecentMaximum
 from plas.scheduler.pools.pool import ModelPool, PoolContext
+from plas.scheduler.pools.recent_maximum import RecentMaximum
 from plas.scheduler.pools.variants import RESTART_TIMEOUT_S
 from plas.scheduler.state.entities import EngineHandle, OpenCall, PoolMember, Program
 from plas.scheduler.state.quarantine import Quarantine
@@ -84,7 +84,8 @@ class ModelPools:
         if self.table is None:
             return self.first
         pools = [self.get_served(model.name) for model in self.table.models]
-        variants = [() if pool is None else pool.engines.variants for pool in pools]
+        values = [pool.engines.variants.get_availability(name) if pool else 0 for pool in pools]
+        variants = [(name,) if 0 < value == max(values) else () for value in values]
         index = find_model(self.table.models, name, variants)
         return None if index is None else pools[index]
 

@@ -123,6 +123,7 @@ class EngineSharing:
             engine.share.is_borrowed,
             spec.variants,
             spec.is_server and spec.context_tokens is None,
+            tuple(spec.missing_capabilities),
         )
 
     def _get_context_tokens(self, engine: EngineHandle) -> int:

@@ -6,6 +6,7 @@ A name stays a variant after its last server has dropped it, so that the model n
 
 import math
 from collections.abc import Collection, Iterable, Mapping
+from enum import IntEnum
 
 from plas.scheduler.state.records import PoolRecord
 
@@ -25,6 +26,15 @@ MAX_LOGGED_NAME_COUNT = 128
 """Each commit repeats the latest names. Beyond these limits, only the listed ones are known."""
 
 
+class Availability(IntEnum):
+    """Among several models, a name selects the one in which it has the highest value."""
+
+    UNKNOWN = 0
+    UNLOADED = 1
+    EXPECTED = 2
+    LISTED = 3
+
+
 class PoolVariants:
     def __init__(self, record: PoolRecord, time_scale: float, now: float) -> None:
         self.local_names: set[str] = set()
@@ -39,7 +49,7 @@ class PoolVariants:
         """When the fleet last lost an engine, or the shard one that lists a variant."""
         self._first_use_times: dict[str, float] = {}
         """By each other name under which a call has reached the model."""
-        self._created_at = now
+        self._created_at = self._updated_at = now
         self._time_scale = time_scale
 
     def __contains__(self, name: object) -> bool:
@@ -51,6 +61,13 @@ class PoolVariants:
     def is_expected(self, name: str, now: float) -> bool:
         """Return whether an engine lists `name`, or one that did can still return."""
         return name in self.listed_names or now < self._deadlines.get(name, -math.inf)
+
+    def get_availability(self, name: str) -> Availability:
+        """Just after a takeover, an expected name counts as listed, because hosts still attach."""
+        if not self.is_expected(name, self._updated_at):
+            return Availability.UNLOADED if name in self else Availability.UNKNOWN
+        is_new = self._updated_at < self._created_at + LISTING_DELAY_S * self._time_scale
+        return Availability.LISTED if is_new or name in self.listed_names else Availability.EXPECTED
 
     def is_absent(self, name: str, now: float) -> bool:
         """Return whether a call for the variant `name` must wait until the shard has its engine."""
@@ -93,7 +110,7 @@ class PoolVariants:
             has_left = now < self.engine_left_at + DEPARTURE_WINDOW_S * self._time_scale
             timeout_s = RESTART_TIMEOUT_S if has_left else UNLOAD_TIMEOUT_S
             self._set_deadlines(sorted(changed_names), now + timeout_s * self._time_scale)
-        self.local_names, self.listed_names = local_names, listed_names
+        self.local_names, self.listed_names, self._updated_at = local_names, listed_names, now
         self.unloaded_names = tuple(n for n in self.logged_names if not self.is_expected(n, now))
 
     def _set_deadlines(self, names: Iterable[str], deadline: float) -> None:

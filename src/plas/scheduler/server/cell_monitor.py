@@ -89,7 +89,8 @@ class CellMonitor:
         statuses = list_config_statuses(self._peers.pings, self.address)
         statuses.add((f"scheduler {self.address}", self.config_check.get_status()))
         load.node_problems = sorted(
-            {(node, status.problem) for node, status in statuses if status.problem}
+            set(load.node_problems)
+            | {(node, status.problem) for node, status in statuses if status.problem}
             | list_node_problems(self._peers.pings, scheduler_addresses)
         )
         load.pending_changes = sorted(

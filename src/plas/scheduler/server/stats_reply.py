@@ -131,6 +131,9 @@ class _Scope:
             load.hosts.append(HostStats(link.host, link.incarnation, names, unresponsive_count))
         # Every dispatch and every result waits for a commit, so no engine serves without the store.
         serving_engines = [engine for engine in engines if engine.state == "serving" and has_store]
+        for pool in served_pools:
+            specs = (engine.spec for engine in pool.engines.usable)
+            load.node_problems += pool.engines.capabilities.list_problems(specs, self._now)
         load.tiers = sum_tiers(engine.spec.tiers for engine in serving_engines)
         total_speed = has_store * sum(sum_speeds(p.engines.list_responsive()) for p in self._pools)
         load.capacity = shard.statistics.time_scale * total_speed
