@@ -10,6 +10,7 @@ from contextlib import contextmanager, suppress
 
 import httpx
 import pytest
+from xxhash import xxh3_64_intdigest
 
 from plas.scheduler.server.server_assigner import SETTLE_TIME_S
 from tests.discovery.sources import MockApiServer, MockDnsServer, build_pod, run_in_thread
@@ -217,6 +218,33 @@ def test_call_on_a_deleted_pod_is_retried_at_the_drain_timeout(fleet):
         finally:
             stuck_server.token_limit = None
     wait_until(lambda: "released server" in fleet.read_log("host"))
+
+
+@selector_only
+@pytest.mark.parametrize("event", ["flap", "handover"])
+def test_stream_on_a_listed_server_outlasts_the_drain_timeout(fleet, event):
+    server = fleet.add_server("127.0.0.2")
+    names = sorted("ab", key=lambda name: xxh3_64_intdigest(f"{name} {server.url}".encode()))
+    fleet.start_host(names[1], f"--drain-timeout-s={QUIET_PERIOD_S}")
+    fleet.wait_until_ready(names[1])
+    server.token_limit = 5
+    with ThreadPoolExecutor() as executor:
+        try:
+            stream = executor.submit(fleet.stream_text, 10)
+            wait_until(lambda: any("task" in str(body) for body in server.requests))
+            server.letter = "n"  # A second attempt would contradict the first.
+            if event == "flap":
+                fleet.source.send_event("MODIFIED", build_pod("127.0.0.2", is_ready=False))
+            else:
+                fleet.start_host(names[0])
+            wait_until(lambda: "draining server" in fleet.read_log(names[1]))
+            fleet.source.send_event("MODIFIED", build_pod("127.0.0.2"))
+            time.sleep(QUIET_PERIOD_S + 1)
+            wait_until(lambda: fleet.count_engines() == 1)
+            assert fleet.stream_text(2) == build_text(0, 2, "n")
+        finally:
+            server.token_limit = None
+        assert stream.result(TIMEOUT_S) == build_text(0, 10)
 
 
 @selector_only

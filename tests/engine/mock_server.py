@@ -78,6 +78,7 @@ class MockServer:
         self.models_status = self.completion_status = 200
         self.is_valid: Callable[[dict[str, Any]], bool] = lambda _body: True
         """A body for which this is false gets status 422."""
+        self.completes_text = False
         self.bytes_per_token = 1
         self.letter = "w"
         """Starts each word of the responses that begin from now on."""
@@ -117,6 +118,7 @@ class MockServer:
         application = web.Application(client_max_size=1 << 24)
         application.router.add_get("/v1/models", self._list_models)
         application.router.add_post("/v1/chat/completions", self._create_completion)
+        application.router.add_post("/v1/completions", self._complete_text)
         application.router.add_get("/{name}", self._get_document)
         runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=0.01)
         await runner.setup()
@@ -136,6 +138,16 @@ class MockServer:
     async def _get_document(self, request: web.Request) -> web.Response:
         text = self.documents.get(request.path)
         return web.Response(text=text, status=404 if text is None else 200)
+
+    async def _complete_text(self, request: web.Request) -> web.Response:
+        body = await request.json()
+        if not self.completes_text:
+            return web.Response(status=404)
+        token_count = body.get("max_tokens", 1)
+        choice = {"text": build_text(0, token_count), "finish_reason": "length"}
+        usage = {"prompt_tokens": len(body["prompt"]), "completion_tokens": token_count}
+        text = json.dumps({"choices": [choice], "usage": usage})
+        return web.Response(text=f"data: {text}\n\ndata: [DONE]\n\n" if body["stream"] else text)
 
     async def _create_completion(self, request: web.Request) -> web.StreamResponse:
         try:

@@ -18,6 +18,7 @@ class RankServer(MockServer):
         self.labels = [0, 1, 2]
         """The ranks in the whole deployment. A request names an index of this list."""
         self.ignores_header = False
+        self.missing_rank_error = None
         self.failed_ranks = set()
         self.ranks_by_task = defaultdict(list)
         """By the first message, the rank of each request."""
@@ -45,6 +46,7 @@ class RankServer(MockServer):
         rank = next(self._round_robin) % count if self.ignores_header or not header else int(header)
         if rank >= count:
             message = f"data_parallel_rank {rank} is out of range [0, {count})."
+            message = self.missing_rank_error or message
             return web.json_response({"error": {"message": message, "code": 400}}, status=400)
         if rank in self.failed_ranks:
             return web.json_response({"error": "the rank has failed"}, status=500)

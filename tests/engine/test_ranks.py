@@ -171,3 +171,10 @@ def test_server_that_ignores_the_header_is_one_engine(fleet, server):
     assert "has 3 data-parallel ranks but ignores the header" in fleet.read_engine_log()
     assert len(run_conversations(fleet, server)) == 9
     assert fleet.client.get_cluster().engine_count == 1
+
+
+def test_ranks_behind_a_frontend_with_another_error_are_enrolled(fleet, server):
+    server.model["owned_by"], server.missing_rank_error = "vllm-frontend-rs", "engine-core error"
+    fleet.start("--server-kind=vllm", engine_count=len(server.labels))
+    fleet.submit_calls(6)
+    fleet.wait_for_calls(6)

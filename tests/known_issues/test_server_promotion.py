@@ -2,12 +2,11 @@
 
 from plas.engine.adapter.slots import QUEUED_DELAY_S
 from plas.engine.adapter.timeouts import QUEUE_TIMEOUT_S
-from plas.protocol.calls import PromptPart
 from plas.protocol.engines import Finished
 from plas.protocol.priority import Priority
 from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
-from tests.engine.server_harness import PROMPT_PARTS, THRESHOLD_S, Harness
+from tests.engine.server_harness import THRESHOLD_S, Harness
 from tests.engine.test_reserved_slots import LONG, PROMOTED
 from tests.known_issues.marks import check_promise, mark_open_bug, parametrize_trigger
 
@@ -64,22 +63,6 @@ def test_returned_promoted_call_stays_before_later_promotions():
     harness.complete_request(0)
     with check_promise():
         assert list(harness.open_requests) == [11]
-
-
-@parametrize_trigger("has_tools", "a generic server's stream with tools is not timed")
-def test_streams_show_that_a_generic_server_is_slow(has_tools):
-    harness = Harness("generic", max_num_seqs=8)
-    if has_tools:
-        harness.prompt_parts = [
-            PromptPart(b'[{"role":"tools","content":[{}]}]', None),
-            *PROMPT_PARTS,
-        ]
-    harness.dispatch_call(0)
-    for _ in range(60):
-        harness.advance_time(1.0)
-        harness.generate_tokens(0, 1)
-    with check_promise():
-        assert harness.engine.requests.predict_decode_step_s() > 0.5
 
 
 @mark_open_bug("the bound assumes the fleet's longest prompt on its slowest engine")

@@ -6,7 +6,7 @@ import httpx
 import pytest
 
 from plas.deploy.local import LocalCluster
-from tests.engine.helpers import TIMEOUT_S, get_chunk_text, stream_chat, wait_until
+from tests.engine.helpers import TIMEOUT_S, build_request, get_chunk_text, stream_chat, wait_until
 from tests.engine.mock_server import run_mock_server
 from tests.engine.server_fleet import Fleet
 from tests.operations.test_resize import resize_cluster
@@ -178,3 +178,37 @@ def test_adapter_that_its_first_request_loads_gets_that_request(fleet, owner, na
     assert post_chat(fleet, "gpt-4o").json()["model"] == "mock"
     assert post_chat(fleet, "mock:broken").status_code == 400
     assert list_requested_models(server, "task") == [name, "mock"]
+
+
+def test_adapter_that_sglang_has_evicted_runs_until_the_server_rejects_it(fleet):
+    (server,) = fleet.create_servers(1)
+    server.model["owned_by"], server.adapters = "sglang", [ADAPTER]
+    fleet.start()
+    wait_until(lambda: "sql" in list_models(fleet))
+    server.adapters = [{"id": "legal", "parent": "mock"}]
+    wait_until(lambda: "legal" in list_models(fleet))
+    assert post_chat(fleet, "sql", "invalid").status_code == 400
+    assert post_chat(fleet, "sql", "evicted").json()["model"] == "sql"
+    assert list_requested_models(server, "evicted") == ["mock:sql"]
+    server.completion_status = 400
+    assert post_chat(fleet, "sql", "lost").status_code == 404
+    wait_until(lambda: "sql" not in list_models(fleet))
+
+
+@pytest.mark.parametrize("owner", ["llamacpp", "other"])
+def test_canary_names_the_variant_that_a_router_has_loaded(fleet, owner):
+    (server,) = fleet.create_servers(1)
+    server.model["owned_by"], server.adapters = owner, [{"id": "second"}]
+    models = []
+
+    def record_model(body):
+        if models or body["model"] == "second":
+            models.append(body["model"])
+        return True
+
+    server.is_valid = record_model
+    fleet.start()
+    server.token_limit = 0
+    fleet.client.submit_call("p", "c0", build_request("task", 4, model="second"))
+    wait_until(lambda: len(models) > 1)
+    assert set(models) == {"second"}

@@ -11,6 +11,7 @@ from plas.engine.adapter.client import ServerClient, ServerError
 from plas.engine.adapter.conversation import Conversation
 from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.server_info import ServerInfo
+from plas.protocol.capabilities import CHAT_CAPABILITY
 
 CANARY_TIMEOUT_S = 8.0
 """Wall seconds for each token."""
@@ -33,15 +34,25 @@ class CanaryResult(msgspec.Struct):
     """The last error. Without one, a canary that is not answered has timed out."""
 
 
+def build_probe_conversation(
+    info: ServerInfo, text: str = "Hello", model: str = ""
+) -> Conversation:
+    """`model` replaces `info.model`. A server without a chat template gets a text completion."""
+    message = msgspec.Raw(msgspec.json.encode({"role": "user", "content": text}))
+    text_prompt = text if CHAT_CAPABILITY in info.missing_capabilities else None
+    return Conversation([message], variant_model=model, text_prompt=text_prompt)
+
+
 async def send_canary(
-    client: ServerClient, info: ServerInfo, can_be_full: Callable[[], bool]
+    client: ServerClient, info: ServerInfo, can_be_full: Callable[[], bool], model: str
 ) -> CanaryResult:
     """A full server queues the canary or rejects it, and both should end in a timeout.
 
     A rejection without `Retry-After` is therefore retried while `can_be_full` returns true.
     """
-    request = Request(Conversation([CANARY_MESSAGE]), CANARY_TOKENS, rank=CANARY_RANK)
-    body = encode_request(request, info, None)
+    conversation = build_probe_conversation(info, model=model)
+    body = encode_request(Request(conversation, CANARY_TOKENS, rank=CANARY_RANK), info, None)
+    is_text_completion = conversation.text_prompt is not None
     loop, completion = asyncio.get_running_loop(), Completion()
     times_by_token_count: dict[int, float] = {}
     last_error = None
@@ -55,7 +66,7 @@ async def send_canary(
 
     async def send_request() -> ServerError | None:
         try:
-            await client.stream_completion(body, record_chunk)
+            await client.stream_completion(body, record_chunk, None, is_text_completion)
         except ServerError as error:
             return None if error.is_invalid_request() else error
         return None

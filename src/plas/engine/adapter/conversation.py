@@ -121,6 +121,11 @@ class Conversation(msgspec.Struct, gc=False):
     def join_text_prompt(self) -> None:
         self.text_prompt = join_prompt(_messages_decoder.decode(b"[%b]" % b",".join(self.messages)))
 
+    def offers_tools(self) -> bool:
+        """Return whether the server needs a tool parser."""
+        has_tools = self.tools is not None or self.has_message_tools
+        return has_tools and bytes(self.options.get("tool_choice", b"")) != b'"none"'
+
     def is_continued(self) -> bool:
         """With `add_generation_prompt`, the server decides whether its reply repeats a prefill."""
         is_requested = bytes(self.options.get("continue_final_message", b"")) == b"true"

@@ -10,20 +10,27 @@ from urllib.parse import urlsplit
 import msgspec
 from prometheus_client.parser import text_string_to_metric_families
 
-from plas.engine.adapter.canary import CANARY_MESSAGE
+from plas.engine.adapter.canary import build_probe_conversation
 from plas.engine.adapter.chunks import Completion
 from plas.engine.adapter.client import ServerClient, ServerError
-from plas.engine.adapter.conversation import Conversation
 from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.server_info import ServerInfo, ServerKind, ServerSettings
 from plas.engine.adapter.template_probe import probe_disabled_thinking_effort, probe_inline_system
 from plas.engine.adapter.token_count import tokenize_with_effort
+from plas.engine.adapter.variants import update_variants
+from plas.protocol.capabilities import CHAT_CAPABILITY, TOOLS_CAPABILITY
 from plas.runtime.ports import join_address
 
 KINDS_BY_OWNER: dict[str | None, ServerKind] = {
     "vllm": "vllm",
     "sglang": "sglang",
     "llamacpp": "llama.cpp",
+}
+RUST_FRONTEND_OWNER = "vllm-frontend-rs"
+"""This frontend of vLLM is a generic server unless `ServerSettings.kind` names vLLM."""
+TOOL_PARSER_OPTIONS = {
+    "vllm": "--enable-auto-tool-choice --tool-call-parser NAME",
+    "llama.cpp": "--jinja",
 }
 CACHE_REPORT_OPTIONS = {"vllm": "--enable-prompt-tokens-details", "sglang": "--enable-cache-report"}
 SGLANG_DISABLED_EFFORTS = {"hunyuan": "no_think", "inkling": "none", "mistral": "none"}
@@ -34,7 +41,8 @@ PROBE_WORD_COUNT = 160
 OTHER_SALT_COUNT = 16
 """Each replica behind a URL misses a prompt once, even if it ignores `cache_salt`."""
 PROBE_TOOLS = msgspec.Raw(
-    b'[{"type":"function","function":{"name":"probe","parameters":{"type":"object"}}}]'
+    b'[{"type":"function","function":{"name":"probe","description":"Test",'
+    b'"parameters":{"type":"object","properties":{"text":{"type":"string"}}}}}]'
 )
 
 LLAMA_SETTINGS_PROBE = msgspec.json.encode({"prompt": "a", "grammar": 'root ::= "a"'})
@@ -86,6 +94,9 @@ class _SglangInfo(msgspec.Struct):
     schedule_low_priority_values_first: bool = False
     tool_call_parser: str | None = None
     reasoning_parser: str | None = None
+    max_host_loras: int | None = None
+    max_loaded_loras: int | None = None
+    """The former name of `max_host_loras`."""
 
 
 class _SglangModel(msgspec.Struct):
@@ -132,25 +143,17 @@ def select_model(models: list[Model], *model_ids: str) -> Model:
     )
 
 
-def list_variants(models: list[Model], info: ServerInfo) -> dict[str, str]:
-    """Return `ServerInfo.variants`."""
-    variants = {}
-    for model in (model for model in models if model.id not in ("", info.model)):
-        variants[model.id] = model.id
-        if info.kind == "sglang" and model.parent:  # It answers any other form with the base model.
-            qualified_name = f"{model.parent}:{model.id}"
-            variants[model.id] = variants[qualified_name] = qualified_name
-    return variants
-
-
 async def discover_server(
     client: ServerClient, settings: ServerSettings, model: Model, isolates_tenants: bool
 ) -> ServerInfo:
     """Describe the server of `model`, with `settings` as overrides. Raises `ServerError`."""
     reported_kind = KINDS_BY_OWNER.get(model.owned_by, "generic")
+    if model.owned_by == RUST_FRONTEND_OWNER and settings.kind == "vllm":
+        reported_kind = "vllm"
     info = ServerInfo(
         kind=settings.kind or reported_kind,
         model=model.id,
+        url=settings.url,
         context_tokens=model.max_model_len or (model.meta.n_ctx if model.meta else None),
     )
     if info.kind == "vllm":
@@ -165,9 +168,9 @@ async def discover_server(
         info.accepts_cache_salt, info.needs_tenant_marker = False, True
         info.is_cache_salt_untested = True
     if info.kind == reported_kind != "generic":
-        info.response_model = (await send_plain_probe(client, info)).model
+        info.response_model = (await probe_chat_template(client, info)).model
         await _test_options(client, info)
-    info.variants = list_variants(await fetch_models(client), info)
+    update_variants(info, await fetch_models(client))
     info.cache_tokens = settings.cache_tokens or info.cache_tokens
     info.max_num_seqs = settings.concurrency or info.max_num_seqs
     if info.cache_tokens is None:
@@ -184,41 +187,81 @@ async def send_probe(
     rank: int = 0,
     tools: msgspec.Raw | None = None,
     salt: str | None = None,
+    model: str = "",
 ) -> Completion | None:
     """Return the completion of `text`, or None if it is invalid. Raises `ServerError`."""
-    message = msgspec.Raw(msgspec.json.encode({"role": "user", "content": text}))
-    request = Request(Conversation([message], tools), max_tokens, rank=rank)
+    request = Request(build_probe_conversation(info, text, model), max_tokens, rank=rank)
+    request.conversation.tools = tools
     with contextlib.suppress(ProbeRejectedError):
-        return await _complete_probe(client, encode_request(request, info, salt))
+        return await _complete_probe(client, info, request, salt)
     return None
 
 
 async def send_plain_probe(client: ServerClient, info: ServerInfo, model: str = "") -> Completion:
     """`model` replaces `info.model`. Raises `ProbeRejectedError` or another `ServerError`."""
-    request = Request(Conversation([CANARY_MESSAGE], variant_model=model), 1)
-    return await _complete_probe(client, encode_request(request, info, None))
+    request = Request(build_probe_conversation(info, model=model), 1)
+    return await _complete_probe(client, info, request)
 
 
-async def send_probe_variants(client: ServerClient, info: ServerInfo) -> None:
+async def probe_chat_template(client: ServerClient, info: ServerInfo) -> Completion:
+    """Like `send_plain_probe`, but record it in `info` if the server completes only text."""
+    try:
+        return await send_plain_probe(client, info)
+    except ProbeRejectedError as rejection:
+        trial = msgspec.structs.replace(info, missing_capabilities={CHAT_CAPABILITY: ""})
+        try:
+            completion = await send_plain_probe(client, trial)
+        except ServerError:
+            raise rejection from None
+        warning = f"rejects chat requests ({rejection.__cause__}); start it with --chat-template"
+        info.record_missing_capability(CHAT_CAPABILITY, warning)
+        return completion
+
+
+def can_reject_tools(error: ServerError) -> bool:
+    """Some versions of llama.cpp name their missing option with status 500."""
+    is_rejection = error.is_invalid_request() and not error.is_context_overflow()
+    return is_rejection or TOOL_PARSER_OPTIONS["llama.cpp"] in str(error)
+
+
+async def probe_tools(client: ServerClient, info: ServerInfo, model: str = "") -> None:
+    """Record it in `info` if the server rejects a request only for tools. Raises `ServerError`."""
+    option = TOOL_PARSER_OPTIONS.get(info.kind, "a tool call parser")
+    try:
+        is_rejected = await send_probe(client, info, tools=PROBE_TOOLS, model=model) is None
+    except ServerError as error:
+        if not (is_rejected := can_reject_tools(error)):
+            raise
+    if is_rejected and await send_probe(client, info, model=model) is not None:
+        warning = f"rejects requests with tools; start it with {option}"
+        if not info.missing_capabilities:  # A concurrent probe can have recorded it.
+            info.record_missing_capability(TOOLS_CAPABILITY, warning)
+    info.are_tools_tested = True
+
+
+async def send_probe_variants(client: ServerClient, info: ServerInfo, model: str = "") -> None:
     """Raises `ProbeRejectedError` if the server rejects every variant, or another `ServerError`.
 
     A generic server can reject `stream_options`, a small `max_tokens` or any `max_tokens`.
     """
-    conversation = Conversation([CANARY_MESSAGE])
+    conversation = build_probe_conversation(info, model=model)
     for max_tokens, is_streamed in ((1, True), (16, False)):
         request = Request(conversation, max_tokens, is_streamed=is_streamed)
         with contextlib.suppress(ProbeRejectedError):
-            await _complete_probe(client, encode_request(request, info, None))
+            await _complete_probe(client, info, request)
             return
     request = Request(conversation, None, is_streamed=False)
-    await _complete_probe(client, encode_request(request, info, None))
+    await _complete_probe(client, info, request)
 
 
-async def _complete_probe(client: ServerClient, body: bytes) -> Completion:
-    completion = Completion()
+async def _complete_probe(
+    client: ServerClient, info: ServerInfo, request: Request, salt: str | None = None
+) -> Completion:
+    completion, body = Completion(), encode_request(request, info, salt)
+    is_text_completion = request.conversation.text_prompt is not None
     try:
         async with asyncio.timeout(PROBE_TIMEOUT_S):
-            await client.stream_completion(body, completion.add_chunk)
+            await client.stream_completion(body, completion.add_chunk, None, is_text_completion)
     except TimeoutError as error:
         raise ServerError(f"no completion within {PROBE_TIMEOUT_S:g} s") from error
     except ServerError as error:
@@ -304,7 +347,9 @@ async def _inspect_sglang(client: ServerClient, info: ServerInfo) -> None:
     else:
         info.warnings.append("ignores priorities; start it with --enable-priority-scheduling")
     if document.tool_call_parser is None:
-        info.warnings.append("returns tool calls as text; start it with --tool-call-parser NAME")
+        warning = "returns tool calls as text; start it with --tool-call-parser NAME"
+        info.record_missing_capability(TOOLS_CAPABILITY, warning)
+    info.max_adapter_count = document.max_host_loras or document.max_loaded_loras or math.inf
 
 
 async def _inspect_llama_cpp(client: ServerClient, info: ServerInfo) -> None:
@@ -320,7 +365,7 @@ async def _inspect_llama_cpp(client: ServerClient, info: ServerInfo) -> None:
 
 async def _test_options(client: ServerClient, info: ServerInfo) -> None:
     info.renders_inline_system = await probe_inline_system(
-        lambda prompt: _complete_probe(client, encode_request(Request(prompt, 1), info, None))
+        lambda prompt: _complete_probe(client, info, Request(prompt, 1))
     )
     if info.kind == "llama.cpp":
         completion = await send_probe(client, info, _build_uncached_text(), max_tokens=4)
@@ -343,11 +388,8 @@ async def _test_options(client: ServerClient, info: ServerInfo) -> None:
     if await send_probe(client, info, rank=1) is None:
         info.priority_sign = 0
         info.warnings.append("rejects priorities; start it with --scheduling-policy priority")
-    if await send_probe(client, info, tools=PROBE_TOOLS) is None:
-        info.warnings.append(
-            "rejects requests with tools; start it with --enable-auto-tool-choice "
-            "--tool-call-parser NAME"
-        )
+    if not info.missing_capabilities:
+        await probe_tools(client, info)
 
 
 async def probe_cache_salt(client: ServerClient, info: ServerInfo) -> None:

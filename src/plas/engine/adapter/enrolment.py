@@ -23,6 +23,7 @@ from plas.engine.adapter.client import (
 )
 from plas.engine.adapter.connection import Connection
 from plas.engine.adapter.conversation import (
+    Conversation,
     InvalidPromptError,
     build_conversation,
 )
@@ -35,6 +36,7 @@ from plas.engine.adapter.kv_events import KvEvent
 from plas.engine.adapter.load_tracker import POLL_INTERVAL_S, LoadTracker
 from plas.engine.adapter.name_resolver import NameResolver
 from plas.engine.adapter.prompt_loader import REQUEST_COST_BYTES, PromptLoader
+from plas.engine.adapter.request_relaxer import BUDGET_OPTION, RequestRelaxer
 from plas.engine.adapter.requests import Request, encode_request_pieces, find_repeated_prefill
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.server_load import ServerLoad
@@ -42,10 +44,11 @@ from plas.engine.adapter.shared_probe import SharedProbe
 from plas.engine.adapter.slots import QUEUED_DELAY_S, REJECTED_DELAY_S
 from plas.engine.adapter.stream_poller import StreamPoller
 from plas.engine.adapter.subscriber import receive_kv_events
-from plas.engine.adapter.token_count import TokenCounter, describe_output_overflow
+from plas.engine.adapter.token_count import TokenCounter
 from plas.engine.host.poll_timer import compute_tick_delay_s
 from plas.engine.host.response_gate import MIN_LARGE_BYTES, Permit
 from plas.engine.host.server import EngineHost
+from plas.protocol.capabilities import TOOLS_CAPABILITY, UNANNOUNCED_TOOLS_CAUSE
 from plas.protocol.engines import (
     CONTEXT_OVERFLOW_PREFIX,
     OVERLOAD_STATUSES,
@@ -56,7 +59,6 @@ from plas.protocol.engines import (
     Outcome,
 )
 from plas.protocol.media_urls import find_media_error
-from plas.protocol.segments import find_context_overflow
 from plas.protocol.statistics import SERVER_FAILURE_PREFIX
 from plas.protocol.tiers import TierEstimate
 from plas.runtime.config import ClusterConfig
@@ -71,7 +73,6 @@ MAX_REFUSAL_DELAY_S = 1.0
 PAUSE_WINDOW_S = 2.0
 """Wall seconds after a server's abort in which its 503 shows a pause, and not that it is full."""
 SALT_TEST_RETRY_INTERVAL_S = 5.0
-BUDGET_OPTION = "thinking_token_budget"
 TOKEN_DATA_OVERFLOW_CAUSE = (
     f"the log probabilities and token IDs exceed {MAX_BUFFER_BYTES} bytes; lower `top_logprobs` or "
     "the limit of output tokens"
@@ -143,6 +144,7 @@ class Enrolment:
         """Use the secret and the limits of `config` for the requests that follow."""
         self._config, self.engine.limits = config, config.limits
         self._token_counter = TokenCounter(self._client, self._info, config.limits.context_tokens)
+        self._relaxer = RequestRelaxer(self._info, self._token_counter, config.limits)
         if config.auth.api_keys:
             self._expects_isolation.set()
 
@@ -301,6 +303,9 @@ class Enrolment:
             ):
                 raise InvalidPromptError(cause)
             conversation = build_conversation(prompt, dispatch.sampling.options)
+            if self._has_unannounced_tools(dispatch, conversation):
+                self._end_attempt(attempt_id, "aborted", UNANNOUNCED_TOOLS_CAUSE)
+                return
             if dispatch.sampling.is_text_completion:
                 conversation.join_text_prompt()
             conversation.variant_model = self._info.variants.get(dispatch.variant, "")
@@ -333,8 +338,9 @@ class Enrolment:
             extent = error.get_work_extent()
             if error.status == 503 and self._info.kind == "sglang":
                 extent = "elapsed"  # It also aborts running requests with this status.
+            salt = self._get_tenant_salt(dispatch)
             try:
-                is_relaxed = await self._relax_request(dispatch, request, error)
+                is_relaxed = await self._relaxer.relax_request(dispatch, request, error, salt)
             except ServerError as overflow:
                 is_relaxed, error = False, overflow
             if is_relaxed:
@@ -343,7 +349,9 @@ class Enrolment:
             else:
                 self.engine.fail_request(attempt_id, extent, self._host.clock.get_time())
                 if dispatch.variant and error.status in (400, 404):
-                    await self._breaker.refresh_model_list()
+                    await self._breaker.check_variant(dispatch.variant)
+                if request.conversation.offers_tools():
+                    await self._breaker.check_tools(error)
                 if (
                     isinstance(error, ResponseTooLargeError)
                     and dispatch.sampling.returns_token_data
@@ -377,8 +385,15 @@ class Enrolment:
             self._end_attempt(attempt_id, "failed", f"{reason} rejects: {rejection}", 400)
         else:
             self._busy_counts.pop(attempt_id, None)
+            self._info.are_tools_tested |= request.conversation.offers_tools()
             self._end_operation(attempt_id, partial(self.engine.complete_request, attempt_id))
             self._host.flush_first_call(dispatch)
+
+    def _has_unannounced_tools(self, dispatch: Dispatch, conversation: Conversation) -> bool:
+        """A gateway does not know a parent's tools. Release 0.5.0 would dispatch it again."""
+        is_known = dispatch.sampling.offers_tools or not dispatch.model
+        is_missing = TOOLS_CAPABILITY in self._info.missing_capabilities
+        return is_missing and not is_known and conversation.offers_tools()
 
     def _reject_unlisted_variant(self, dispatch: Dispatch) -> bool:
         """Return whether the attempt has ended because the server lacks its variant."""
@@ -460,61 +475,6 @@ class Enrolment:
         tokens.add_chunk(chunk, is_text_completion)
         if tokens.size_bytes > MAX_BUFFER_BYTES:
             raise ResponseTooLargeError
-
-    async def _relax_request(
-        self, dispatch: Dispatch, request: Request, error: ServerError
-    ) -> bool:
-        """Change a limit that the server rejects, and that could not be reached.
-
-        Return whether `request` has changed.
-        """
-        if not error.is_invalid_request():
-            return False
-        conversation, sampling = request.conversation, dispatch.sampling
-        if error.is_context_overflow():
-            return await self._lower_max_tokens(dispatch, request, error)
-        # vLLM without a reasoning parser returns no reasoning.
-        is_budget_error = BUDGET_OPTION in str(error) and sampling.thinking_budget_tokens
-        if is_budget_error and conversation.options.pop(BUDGET_OPTION, None) is not None:
-            conversation.budget_rejection = str(error)
-            return True
-        if conversation.has_exact_max_tokens:
-            return False
-        limit_tokens = sampling.get_context_limit(self._config.limits.context_tokens)
-        is_own_limit = sampling.max_tokens >= limit_tokens
-        # The wording of a generic server is unknown.
-        can_be_limit_error = self._info.kind == "generic" or "max_tokens" in str(error)
-        if request.max_tokens is not None and is_own_limit and can_be_limit_error:
-            request.max_tokens = None  # The client has set none, and the server's own is lower.
-            return True
-        return False
-
-    async def _lower_max_tokens(
-        self, dispatch: Dispatch, request: Request, error: ServerError
-    ) -> bool:
-        """vLLM and SGLang reject a `max_tokens` beyond the remaining context.
-
-        Raises `ServerError` with the size of a prompt that overflows by itself. Agents compact by
-        that size, and vLLM's own error stops counting at the context.
-        """
-        salt, context_tokens = self._get_tenant_salt(dispatch), self._info.context_tokens
-        conversation, remaining_tokens = request.conversation, None
-        token_count = await self._token_counter.count_rejected_prompt(conversation, salt)
-        if token_count and context_tokens:
-            if overflow := find_context_overflow(token_count, context_tokens):
-                raise ServerError(f"{overflow}; {error}", error.status) from error
-            remaining_tokens = context_tokens - token_count
-        if request.max_tokens is None:
-            return False
-        if conversation.has_exact_max_tokens:
-            max_prompt_tokens = token_count or conversation.max_prompt_tokens
-            if max_prompt_tokens and context_tokens and max_prompt_tokens < context_tokens:
-                overflow = describe_output_overflow(request.max_tokens, context_tokens)
-                raise ServerError(f"{overflow}; {error}", error.status) from error
-            return False
-        is_lower = remaining_tokens is not None and remaining_tokens < request.max_tokens
-        request.max_tokens = remaining_tokens if is_lower else None
-        return True
 
     async def _is_alive(self, attempt_id: int) -> bool:
         """Return whether a server that has refused a request still lists its models.

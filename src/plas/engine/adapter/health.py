@@ -27,9 +27,11 @@ from plas.engine.adapter.discovery import (
     Model,
     ModelMismatchError,
     ProbeRejectedError,
+    can_reject_tools,
     fetch_models,
-    list_variants,
+    probe_tools,
     select_model,
+    send_probe,
     send_probe_variants,
 )
 from plas.engine.adapter.engine import ServerEngine
@@ -42,8 +44,10 @@ from plas.engine.adapter.timeouts import (
     is_stalled,
     list_late_streams,
 )
+from plas.engine.adapter.variants import update_variants
 from plas.engine.host.poll_timer import compute_tick_delay_s
 from plas.engine.host.server import EngineHost
+from plas.protocol.capabilities import TOOLS_CAPABILITY
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S, STARTED_STREAM_TIMEOUT_S
 from plas.runtime.timers import compute_aligned_delay_s
 
@@ -156,13 +160,40 @@ class CircuitBreaker:
         if self._has_answered or self._info.response_model or not self._has_other_engines():
             return None
         try:
-            await send_probe_variants(self._client, self._info)
+            await send_probe_variants(self._client, self._info, self._get_probe_model())
             self._has_answered = True
         except ProbeRejectedError as error:
             return self._disqualify(error)
         except ServerError:
             pass  # The next rejection repeats the check.
         return None
+
+    async def check_variant(self, name: str) -> None:
+        """Call this after a rejected request for `name`, which the server can have lost."""
+        info = self._info
+        await self.refresh_model_list()
+        if (model := info.variants.get(name, "")) not in info.evicted_variants:
+            return
+        try:
+            is_lost = await send_probe(self._client, info, model=model) is None
+        except ServerError as error:
+            is_lost = error.status == 404
+        if is_lost:
+            info.variants = {key: item for key, item in info.variants.items() if item != model}
+            info.evicted_variants = info.evicted_variants - {model}
+            self._report_offer()
+
+    async def check_tools(self, error: ServerError) -> None:
+        """Call this with the `error` of a request with tools, which the server can always give."""
+        info = self._info
+        if info.are_tools_tested or info.missing_capabilities or not can_reject_tools(error):
+            return
+        with contextlib.suppress(ServerError, TimeoutError):  # The next error repeats the test.
+            async with asyncio.timeout(CANARY_TIMEOUT_S):
+                await probe_tools(self._client, info, self._get_probe_model())
+        if info.missing_capabilities:
+            logger.warning("%s", info.missing_capabilities[TOOLS_CAPABILITY])
+            self._report_offer()
 
     def back_off(self, error: ServerError | None) -> None:
         """Send no request and no canary within the `Retry-After` of `error`."""
@@ -307,7 +338,9 @@ class CircuitBreaker:
         def has_other_work() -> bool:
             return bool(requests.by_attempt) or requests.received_at >= started_at
 
-        result = await send_canary(self._client, self._info, has_other_work)
+        result = await send_canary(
+            self._client, self._info, has_other_work, self._get_probe_model()
+        )
         requests.needs_step_time = False
         self.back_off(result.error)
         if result.has_tokens:
@@ -365,13 +398,23 @@ class CircuitBreaker:
         if started_at < self._listed_at:
             return None
         self._listed_at = started_at
-        if (variants := list_variants(result, self._info)) != self._info.variants:
-            self._info.variants = variants
+        earlier_variants = self._info.variants
+        update_variants(self._info, result)
+        if self._info.variants != earlier_variants:
             self._model.record_variants(self._info)
-            self._host.update_engine(
-                self._engine, partial(self._engine.set_variants, tuple(variants))
-            )
+            self._report_offer()
         return None
+
+    def _report_offer(self) -> None:
+        """Tell the shards the server's variants and capabilities."""
+        variants = tuple(self._info.variants)
+        self._host.update_engine(self._engine, partial(self._engine.set_variants, variants))
+
+    def _get_probe_model(self) -> str:
+        """llama.cpp's router, for one, unloads its model for a request that names another."""
+        if self._info.kind in ("vllm", "sglang"):  # Their variants run together.
+            return ""
+        return self._info.variants.get(self._requests.latest_variant, "")
 
     def _disqualify(self, error: ServerError) -> ServerError:
         self._disqualification = error

@@ -16,6 +16,7 @@ from plas.engine.adapter.calibration import CHANGE_RATIO, PREDICTION_ERROR, Cali
 from plas.engine.adapter.overflows import CacheOverflows
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.slots import SlotLimit
+from plas.engine.adapter.step_timer import StepTimer
 from plas.engine.adapter.tier_learner import Delay, Lookup
 from plas.engine.simulated.prefix_cache import Node
 from plas.protocol.cost_model import MAX_STEP_TOKENS, PS_PER_S
@@ -83,6 +84,8 @@ class OpenRequest(msgspec.Struct, eq=False, gc=False):
     is_counted: bool = False
     max_output_tokens: int = 0
     """With `max_prompt_tokens`, its part of `bound_context_tokens`."""
+    step_timer: StepTimer | None = None
+    """Set at the first output of an opaque request."""
 
     @property
     def received_at(self) -> float:
@@ -108,7 +111,10 @@ class OpenRequests:
         self.spare: dict[int, OpenRequest] = {}
         """The part of `by_attempt` in the batch and excess classes, promoted or not."""
         self.slots = SlotLimit(spec.max_num_seqs, info.max_num_seqs, time_scale)
+        self.info = info
         self.model = info.model
+        self.latest_variant = ""
+        """That of the request that was sent last."""
         self.cache_tokens = spec.cache_tokens
         self.cache = CacheModel(spec.cache_tokens)
         self.calibration = Calibration(spec, time_scale)
@@ -191,7 +197,7 @@ class OpenRequests:
             self.spare[dispatch.attempt_id] = request
         self._context_tokens += prompt_tokens
         self._bound_tokens += request.max_prompt_tokens
-        self._last_sent_id = dispatch.attempt_id
+        self._last_sent_id, self.latest_variant = dispatch.attempt_id, dispatch.variant
         if self.silence_started_at is None:
             self.silence_started_at = now
 
@@ -199,6 +205,9 @@ class OpenRequests:
         """Record new tokens, or the first ones that a parser withholds, before their attempt."""
         self.received_at = self.silence_started_at = now
         if request.is_opaque:
+            timer = request.step_timer = request.step_timer or StepTimer(self.time_scale)
+            if step_s := timer.record_output(request.attempt.output.completion, now):
+                self._apply_slow_step(step_s, now)
             return
         calibration = self.calibration
         if request.first_step is not None and now < calibration.next_sample_at:
@@ -236,6 +245,11 @@ class OpenRequests:
     def record_step_time(self, step_s: float, now: float) -> None:
         """Record the duration of a step that can have included a chunk of a recent prompt."""
         self._store_step_time(step_s, now)
+        self._apply_slow_step(step_s, now)
+
+    def _apply_slow_step(self, step_s: float, now: float) -> None:
+        if step_s <= CHANGE_RATIO * self.predict_decode_step_s():
+            return  # This spares the pass over the requests.
         prompt_sizes = [
             request.prompt_tokens
             for request in self.by_attempt.values()

@@ -18,9 +18,10 @@ from plas.engine.adapter.client import ServerClient, ServerError
 from plas.engine.adapter.discovery import (
     KvEventSource,
     Model,
+    ProbeRejectedError,
     fetch_document,
     fetch_optional,
-    send_plain_probe,
+    probe_chat_template,
 )
 from plas.engine.adapter.server_info import ServerInfo, ServerKind, ServerSettings
 
@@ -148,14 +149,14 @@ async def is_rank_selectable(
     async def probe_rank(index: int) -> None:
         client = RankClient(settings, labels, index, metrics)
         with contextlib.closing(client.pool):
-            await send_plain_probe(client, ServerInfo(kind="generic", model=model.id))
+            await probe_chat_template(client, ServerInfo(kind="generic", model=model.id))
 
     try:
         await probe_rank(len(labels))
     except ServerError as error:
-        if error.status is None:
+        if error.status is None and not isinstance(error, ProbeRejectedError):
             raise
-        if error.status != MISSING_RANK_STATUS:  # Another version can have another error.
+        if error.status != MISSING_RANK_STATUS:  # Another version or frontend has another error.
             await probe_rank(0)
         return True
     logger.warning(

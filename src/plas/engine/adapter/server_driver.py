@@ -74,6 +74,13 @@ class ServerDriver:
         self._is_draining = True
         await asyncio.gather(*(driver.drain(timeout_s) for driver in self._drivers.values()))
 
+    def cancel_drain(self) -> None:
+        """Call this after cancelling `drain`."""
+        self._is_draining = False
+        for driver in self._drivers.values():
+            driver.cancel_drain()
+        self._start_drivers()
+
     async def run(self) -> None:
         """Run until cancelled."""
         try:

@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from plas.protocol.capabilities import CAPABILITIES
 from plas.protocol.cost_model import PS_PER_S
 from plas.protocol.engines import EngineSpec
 
@@ -28,10 +29,18 @@ class ServerInfo(msgspec.Struct, kw_only=True):
 
     kind: ServerKind
     model: str
+    url: str = ""
     response_model: str = ""
     """The name in the response to a test request, if there was one. It can be an alias."""
     variants: dict[str, str] = {}
-    """For each further name that the server lists now, the `model` of a request for it."""
+    """For each further name that the server serves now, the `model` of a request for it."""
+    evicted_variants: set[str] = set()
+    """The values of `variants` that SGLang no longer lists, and reloads at their next request."""
+    max_adapter_count: float | None = None
+    """Beyond this many loaded adapters, SGLang evicts one."""
+    missing_capabilities: dict[str, str] = {}
+    """That of `EngineSpec`."""
+    are_tools_tested: bool = False
     context_tokens: int | None = None
     default_max_tokens: int | None = None
     """The `--n-predict` of llama.cpp, which a request's `max_tokens` overrides."""
@@ -56,6 +65,12 @@ class ServerInfo(msgspec.Struct, kw_only=True):
     warnings: list[str] = []
     """Each names an option that the server lacks, and the consequence."""
 
+    def record_missing_capability(self, capability: str, warning: str) -> None:
+        """A server without a chat template lacks every capability."""
+        names = CAPABILITIES[CAPABILITIES.index(capability) :]
+        self.missing_capabilities = dict.fromkeys(names, f"server {self.url} {warning}")
+        self.warnings.append(warning)
+
     def discard_invalid_values(self) -> None:
         """Take a number beyond its range for unknown. Some models state 1e30 for no limit."""
         for name, low, high in (
@@ -77,6 +92,7 @@ class ServerInfo(msgspec.Struct, kw_only=True):
             max_num_seqs=self.max_num_seqs or default_spec.max_num_seqs,
             model=self.model,
             variants=tuple(self.variants),
+            missing_capabilities=self.missing_capabilities,
             context_tokens=self.context_tokens,
             host_tier=None,
             is_server=True,

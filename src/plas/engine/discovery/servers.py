@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -55,6 +56,8 @@ class DiscoveredServers:
         self._discovered_urls: set[str] | None = None
         self._assignment = ServerAssignment([], is_spare=False)
         self._servers: dict[str, _Server] = {}
+        self._draining_servers: dict[str, _Server] = {}
+        """Those whose drain can still be cancelled."""
         self._drivers: dict[int, ServerDriver] = {}
         """By engine index, with those of the servers that drain."""
         self._is_stopping = False
@@ -112,7 +115,12 @@ class DiscoveredServers:
     def _update_servers(self) -> None:
         urls, now = (self._discovered_urls or set()) & {*self._assignment.urls}, time.monotonic()
         for url in self._servers.keys() - urls:
-            self._servers.pop(url).is_released.set()
+            server = self._draining_servers[url] = self._servers.pop(url)
+            server.is_released.set()
+        for url in urls & self._draining_servers.keys():
+            server = self._servers[url] = self._draining_servers.pop(url)
+            server.expected_at = now + ENROLMENT_TIMEOUT_S
+            server.is_released.clear()
         for url in sorted(urls - self._servers.keys()):
             index = next(index for index in itertools.count() if index not in self._drivers)
             driver = self._drivers[index] = self._create_driver(self._config, index, url)
@@ -129,10 +137,33 @@ class DiscoveredServers:
 
     async def _run_server(self, url: str, server: _Server) -> None:
         driver_task = self._tasks.create_task(server.driver.run())
-        await server.is_released.wait()
-        logger.info("draining server %s", url)
-        await server.driver.drain(self._drain_timeout_s)
+        while True:
+            await server.is_released.wait()
+            logger.info("draining server %s", url)
+            await self._wait_for_drain(url, server)
+            if server.is_released.is_set():
+                break
+            logger.info("server %s is enrolled again, before the end of its drain", url)
+            server.driver.cancel_drain()
+        del self._draining_servers[url]
+        await server.driver.drain(0.0)
         driver_task.cancel()
         await asyncio.wait([driver_task])
         del self._drivers[server.index]
         logger.info("released server %s", url)
+
+    async def _wait_for_drain(self, url: str, server: _Server) -> None:
+        """Return when the server is drained or assigned again, or at the timeout.
+
+        The timeout counts only while the server is unlisted, and not while another host has it.
+        """
+        drain = self._tasks.create_task(server.driver.drain(math.inf))
+        listed_at = time.monotonic()
+        while server.is_released.is_set() and not drain.done():
+            if url in (self._discovered_urls or ()):
+                listed_at = time.monotonic()
+            elif time.monotonic() - listed_at >= self._drain_timeout_s:
+                break
+            await asyncio.wait([drain], timeout=DRAIN_POLL_INTERVAL_S)
+        drain.cancel()
+        await asyncio.wait([drain])

@@ -147,6 +147,11 @@ class EngineHost:
         except TimeoutError:
             logger.warning("the drain of %s timed out; its calls will be retried", engine.spec.name)
 
+    def cancel_engine_drain(self, engine: SuspectableEngine) -> None:
+        if (hosted := self._attachments.engines.get(engine.spec.engine)) is not None:
+            hosted.is_leaving = False
+            self.apply_suspicion(engine)
+
     def get_serving_indexes(self) -> set[int]:
         """Return those of the engines that can get calls from a shard."""
         return {index for index, hosted in self._attachments.engines.items() if hosted.is_serving()}
