@@ -223,7 +223,13 @@ async def _run_host(
         await host.drain(arguments.drain_timeout_s)
 
     path = arguments.config
-    start_reloading(config, path, lambda: load_node_config(path, arguments.cell), apply_config)
+    start_reloading(
+        config,
+        path,
+        lambda: load_node_config(path, arguments.cell),
+        apply_config,
+        on_status=host.set_config_status,
+    )
     await run_until_stopped([run_service() for run_service in services], drain_host)
 
 

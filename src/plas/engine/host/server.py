@@ -29,6 +29,7 @@ from plas.protocol.frames import CommandFrame, Hello, ReportFrame
 from plas.protocol.message_sizes import measure_deltas
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import ShardAddress
+from plas.protocol.statistics import ConfigStatus
 from plas.protocol.wire import HostSummary, ServerAssignment, ServerClaim
 from plas.runtime.config import ClusterConfig
 from plas.runtime.timers import sleep_aligned
@@ -117,6 +118,9 @@ class EngineHost:
             self._groups.clear()
             if self._ledger is not None:
                 self._ledger.close()
+
+    def set_config_status(self, status: ConfigStatus) -> None:
+        self._links.own_directory.config_status = status
 
     async def drain(self, timeout_s: float) -> None:
         """Take no more calls, and return once the owners have settled all attempts."""
