@@ -21,7 +21,7 @@ def start_streams(slot_count, **fields):
     return harness
 
 
-@pytest.mark.parametrize("slot_count", [8, 64])
+@pytest.mark.parametrize("slot_count", [4, 7, 8, 64])
 @pytest.mark.parametrize(
     "fields", [{"tenant": "other"}, {"is_streaming": False}, {"sampling": Sampling(1024)}]
 )
@@ -33,16 +33,32 @@ def test_promoted_call_gets_a_slot_beside_any_number_of_long_streams(slot_count,
         harness.complete_request(attempt_id)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small server has no reserved slot")
-def test_short_call_gets_a_slot_beside_long_streams_on_a_small_server():
-    harness = start_streams(7)
-    harness.dispatch_call(100, sampling=Sampling(1024), priority=PROMOTED, tenant="other")
+@pytest.mark.parametrize(("slot_count", "expected"), [(1, 1), (3, 3), (4, 3), (32, 31), (128, 124)])
+def test_long_streams_use_all_slots_but_the_reserve(slot_count, expected):
+    assert len(start_streams(slot_count).open_requests) == expected
+
+
+def test_long_streams_of_many_tenants_leave_the_last_of_several_reserved_slots():
+    harness = Harness(max_num_seqs=64)
+    for attempt_id in range(64):
+        harness.dispatch_call(attempt_id, sampling=LONG, tenant=f"t{attempt_id}")
+    assert list(harness.open_requests) == list(range(63))
+    status = harness.list_reports(EngineStatus)[-1]
+    assert ("t63" in status.excluded_tenants, status.excluded_count) == (True, 1)
+    harness.dispatch_call(100, sampling=Sampling(5))
     assert 100 in harness.open_requests
 
 
-@pytest.mark.parametrize(("slot_count", "expected"), [(1, 1), (7, 7), (8, 7), (32, 31), (128, 124)])
-def test_long_streams_use_all_slots_but_the_reserve(slot_count, expected):
-    assert len(start_streams(slot_count).open_requests) == expected
+@pytest.mark.parametrize(("slot_count", "stream_count"), [(1, 1), (3, 3), (16, 15), (64, 62)])
+def test_bound_rises_as_soon_as_long_streams_can_fill_the_unreserved_slots(
+    slot_count, stream_count
+):
+    harness = Harness(max_num_seqs=slot_count)
+    for attempt_id in range(stream_count):
+        assert not any(status.blocked_s for status in harness.list_reports(EngineStatus))
+        harness.dispatch_call(attempt_id, sampling=LONG, tenant=f"t{attempt_id}", ceiling_us=0)
+    assert not harness.open_requests
+    assert harness.list_reports(EngineStatus)[-1].blocked_s > 0
 
 
 def test_excluded_stream_gets_the_next_slot_of_a_long_stream():

@@ -22,9 +22,8 @@ from plas.scheduler.state.usage import UsageTotals
 from plas.store.interface import Acquisition
 from tests.engine.test_large_responses import build_chunk
 from tests.engine.test_report_budgets import Owner
-from tests.fault_simulation.fleet.bursts import ServerBurstScenario
 from tests.gateway.test_large_results import BODY, PATH
-from tests.known_issues.marks import BrokenPromiseError, check_promise, mark_open_bug
+from tests.known_issues.marks import check_promise, mark_open_bug
 from tests.scheduler.shard_harness import GATEWAY_PEER
 
 MAX_GROWTH = 1.5
@@ -135,16 +134,6 @@ def test_memory_of_a_takeover_is_independent_of_the_log_size():
     small_bytes, large_bytes = measure_loaded_bytes(32), measure_loaded_bytes(64)
     with check_promise():
         assert large_bytes <= MAX_GROWTH * small_bytes
-
-
-@mark_open_bug("each dispatch sorts all waiting attempts of its server")
-def test_host_event_stays_below_the_ceiling_with_hundreds_of_dispatches_for_one_server():
-    try:
-        ServerBurstScenario(4).run()
-    except AssertionError as error:
-        if str(error).startswith("work: an event of engine"):
-            raise BrokenPromiseError(error) from error
-        raise
 
 
 @mark_open_bug("a pending request keeps other forms of its body, which no limit counts")

@@ -7,6 +7,7 @@ import msgspec
 
 from plas.bench.standalone.kv_events import KvEventLog
 from plas.bench.standalone.server import UNLIMITED_CEILING_US, create_stock_server
+from plas.engine.adapter.attempt import Attempt
 from plas.engine.adapter.cache_model import build_session_id
 from plas.engine.adapter.chunks import Choice, Chunk, Delta, Usage
 from plas.engine.adapter.conversation import Conversation
@@ -85,6 +86,10 @@ class StockEngine(ServerEngine):
         has_stream = any(command.is_streaming for command in self._sent.values())
         next_chunk_at = self._next_chunk_at if has_stream else math.inf
         self.next_event_at = min(self.next_event_at, backend.next_event_at, next_chunk_at)
+
+    def _advance_attempt(self, attempt: Attempt, now: float) -> None:
+        self._waiting.update_rank(attempt)
+        self.advance(now)  # The server has to reach `now` before it gets a request.
 
     def _deliver_output(self, now: float) -> None:
         backend = self._backend

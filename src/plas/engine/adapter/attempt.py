@@ -53,6 +53,7 @@ class Attempt:
         "ceiling_us",
         "clock",
         "conversation",
+        "dequeued_at",
         "dispatch",
         "has_requested_limit",
         "is_streamed",
@@ -64,8 +65,10 @@ class Attempt:
         "queued_at",
         "reported_at",
         "scheduling",
+        "sent_rank",
         "service_us",
         "unchecked_preemption_count",
+        "was_overdue",
         "was_refused",
         "was_rejected",
     )
@@ -93,7 +96,11 @@ class Attempt:
         """That of its requests. With None, only the context limits the output."""
         self.has_requested_limit = True
         """The client has chosen a `max_tokens`."""
-        self.was_rejected = False
+        self.sent_rank = 0
+        """The `Request.rank` of the current request."""
+        self.dequeued_at = -math.inf
+        """The request is known to have run at some time since this one."""
+        self.was_overdue = self.was_rejected = False
         self.was_refused = False
         """A server that is still alive has aborted its last request, or answered 429 or 503."""
         self.preemption_count = self.unchecked_preemption_count = 0

@@ -6,6 +6,8 @@ and it can move to another engine at no cost.
 """
 
 import math
+from itertools import chain
+from operator import attrgetter
 from typing import Protocol
 
 from plas.engine.adapter.attempt import Attempt, WorkExtent
@@ -14,16 +16,17 @@ from plas.engine.adapter.conversation import Conversation
 from plas.engine.adapter.kv_events import BlockStored, KvEvent
 from plas.engine.adapter.moves import (
     is_blocked,
-    is_excluded_by_reserve,
     select_displaced_attempts,
     select_moved_attempts,
     select_overdue_attempts,
     select_preempted_attempts,
 )
 from plas.engine.adapter.open_requests import OpenRequest, OpenRequests
+from plas.engine.adapter.overdue import OverdueRequests
 from plas.engine.adapter.pacing import Pacer
 from plas.engine.adapter.recomputes import RecomputeTracker
 from plas.engine.adapter.requests import Request, select_max_tokens
+from plas.engine.adapter.reserve import SlotReserve
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.status import StatusReporter
 from plas.engine.adapter.timeouts import (
@@ -33,6 +36,7 @@ from plas.engine.adapter.timeouts import (
     list_unconfirmed_requests,
     take_queued_streams,
 )
+from plas.engine.adapter.waiting import LAST_RANK, Rank, WaitingAttempts
 from plas.policy import batching
 from plas.protocol.engines import (
     SERVER_QUEUE_CAUSE,
@@ -61,6 +65,8 @@ PACING_INTERVAL_S = 0.1
 REVIEW_INTERVAL_S = 1.0
 """Wall seconds between the checks of timeouts."""
 
+_get_allowed_step_s = attrgetter("scheduling.allowed_step_s")
+
 
 class Server(Protocol):
     """The I/O of a `ServerEngine`. No method calls back into the engine before it returns."""
@@ -79,15 +85,6 @@ class Server(Protocol):
 
         Unlike other methods, this first passes on the output that has arrived but is unread.
         """
-
-
-def _get_rank(attempt: Attempt) -> tuple[int, float]:
-    request = attempt.scheduling
-    if request.level == batching.BATCH_LEVEL:  # Its program has no attained service.
-        return request.level, attempt.arrived_at + batching.compute_size_delay_s(
-            request.prompt_tokens
-        )
-    return request.level, attempt.arrived_at
 
 
 class ServerEngine:
@@ -111,6 +108,8 @@ class ServerEngine:
         self.requests = OpenRequests(self.spec, info, time_scale)
         # llama.cpp fails its requests if its cache is full.
         self.recomputes = RecomputeTracker(self.requests, can_recompute=info.kind != "llama.cpp")
+        self.reserve = SlotReserve(self.requests.slots)
+        self._overdue = OverdueRequests(self.requests, settings.promotion_threshold_s)
         self._pacer = Pacer(self.requests, self.spec.cache_tokens)
         self._server = server
         self._settings = settings
@@ -118,14 +117,18 @@ class ServerEngine:
         self._info = info
         self._is_generic = info.kind == "generic"
         self._attempts: dict[int, Attempt] = {}
-        self._waiting: dict[int, Attempt] = {}
+        self._waiting = WaitingAttempts()
+        self._held_rank = self._blocked_rank = LAST_RANK
+        """Those of the first attempt that pacing holds, and of the first without a slot."""
+        self._offered_slot_count: int | None = None
+        """The slots at the latest `_send_requests`, or None if that has to be repeated."""
         self._unstreamed: dict[int, Attempt] = {}
         """The streaming attempts with chunks that no report has followed."""
         self._suspended_ids: set[int] = set()
         self.is_suspended = self.is_suspected = self._is_backing_off = False
         self.backs_off_until = -math.inf
         self._next_review_at = math.inf
-        self._status_reporter = StatusReporter(self.spec, self.requests)
+        self._status_reporter = StatusReporter(self.spec, self.requests, self.reserve)
 
     def count_prompt(self, command: CountPrompt) -> None:
         self._server.count_prompt(command)
@@ -133,15 +136,17 @@ class ServerEngine:
     def handle_command(self, command: EngineCommand, now: float) -> None:
         if isinstance(command, ReleaseContext):
             return  # A server has no way to release a context.
-        if isinstance(command, Dispatch):
-            self._add_attempt(command, now)
-        elif isinstance(command, ReturnCalls):
+        if isinstance(command, ReturnCalls):
             attempts = self._attempts.values()
             for moved in select_moved_attempts(attempts, self.requests, command, now):
                 self._finish_attempt(moved, "aborted", "another engine is faster", now)
-        elif (attempt := self._attempts.get(command.attempt_id)) is None:
+            self.advance(now)
             return
-        elif isinstance(command, Abort):
+        if isinstance(command, Dispatch):
+            self._add_attempt(command, now)
+        if (attempt := self._attempts.get(command.attempt_id)) is None:
+            return
+        if isinstance(command, Abort):
             self._finish_attempt(attempt, "aborted", ABORT_CAUSE, now)
         elif isinstance(command, Grant):
             attempt.ceiling_us = max(attempt.ceiling_us, command.ceiling_us)
@@ -151,8 +156,9 @@ class ServerEngine:
         elif isinstance(command, Stream):
             attempt.is_streaming = True
             attempt.dispatch.stream_routes = command.stream_routes
+            self._update_reserve(attempt)
             self.reports.append(attempt.build_progress(now, from_start=True))
-        self.advance(now)
+        self._advance_attempt(attempt, now)
 
     def accept_conversation(self, attempt_id: int, conversation: Conversation, now: float) -> None:
         attempt = self._attempts[attempt_id]
@@ -167,7 +173,7 @@ class ServerEngine:
         requested_tokens = max_tokens if is_sent else None
         attempt.max_tokens = select_max_tokens(requested_tokens, conversation, self._info)
         self._enqueue_attempt(attempt, now)
-        self.advance(now)
+        self._advance_attempt(attempt, now)
 
     def accept_chunk(self, attempt_id: int, chunk: Chunk, now: float) -> bool:
         """Return whether `reports` or `next_event_at` can have changed."""
@@ -188,10 +194,11 @@ class ServerEngine:
             attempt.record_progress(now)
         if had_output or not completion.has_output:
             return False
+        self._overdue.record_output(request, now)
         if attempt.is_streaming:  # The first token does not wait for the host's stream interval.
             self.reports.append(attempt.build_progress(now))
         # After a `finish_reason`, `complete_request` frees the slot without a preemption.
-        if can_send := bool(self._waiting) and completion.finish_reason is None:
+        if can_send := bool(self._waiting.by_id) and completion.finish_reason is None:
             self.next_event_at = now
         return attempt.is_streaming or can_send
 
@@ -228,7 +235,9 @@ class ServerEngine:
         self.requests.record_completion(request, now)
         finished = attempt.build_finished("completed", completion.finish_reason or "stop", now)
         finished.shared_tokens = request.shared_tokens
-        self.requests.remove_request(request, finished.output_segment, now)
+        if attempt.was_overdue and finished.max_wait_s >= self._settings.promotion_threshold_s:
+            finished.was_promoted = True
+        self._remove_request(request, finished.output_segment, now)
         if finished.prompt_tokens is not None:
             self.requests.cache.record_prompt_tokens(attempt.dispatch, finished.prompt_tokens)
         self.reports.append(finished)
@@ -288,7 +297,7 @@ class ServerEngine:
             self._finish_attempt(attempt, outcome, reason, now)
 
     def advance(self, now: float) -> None:
-        self.next_event_at = math.inf
+        self.next_event_at, self._offered_slot_count = math.inf, None
         if self.is_suspended:
             return
         self.requests.update_predictions(now)
@@ -297,7 +306,7 @@ class ServerEngine:
         self._is_backing_off = now < self.backs_off_until
         if self._is_backing_off:
             self.next_event_at = self.backs_off_until
-        elif self._waiting and not self.is_suspected:
+        elif not self.is_suspected:
             self._send_requests(now)
         self.next_event_at = min(self.next_event_at, self._next_review_at)
         self._report_status(is_due=is_review_due)
@@ -335,36 +344,71 @@ class ServerEngine:
         limit_tokens = dispatch.sampling.get_context_limit(self.limits.context_tokens)
         context_tokens = self._info.context_tokens or limit_tokens
         attempt = Attempt(dispatch, self.requests.calibration.timing_model, context_tokens, now)
-        self._attempts[dispatch.attempt_id] = self._waiting[dispatch.attempt_id] = attempt
+        self._attempts[dispatch.attempt_id] = attempt
+        self._waiting.add_attempt(attempt)
         self._next_review_at = min(self._next_review_at, now + REVIEW_INTERVAL_S * self._time_scale)
         self._server.load_conversation(dispatch)
 
     def _enqueue_attempt(self, attempt: Attempt, now: float) -> None:
-        self._waiting[attempt.dispatch.attempt_id] = attempt
+        self._waiting.add_attempt(attempt)
+        self._update_reserve(attempt)
         attempt.prepare_request()
-        if attempt.needs_grant():
-            self.reports.append(attempt.build_progress(now))
+        if self._waiting.update_rank(attempt) is None:
+            self.reports.append(attempt.build_progress(now))  # It asks for a grant.
+
+    def _update_reserve(self, attempt: Attempt) -> None:
+        attempt_id = attempt.dispatch.attempt_id
+        is_open = attempt_id in self.requests.by_attempt
+        is_waiting = attempt_id in self._waiting.by_id
+        self.reserve.update_attempt(attempt, is_open=is_open, is_waiting=is_waiting)
+
+    def _advance_attempt(self, attempt: Attempt, now: float) -> None:
+        """Like `advance` after a change of only `attempt`, without a visit of the others."""
+        rank = self._waiting.update_rank(attempt)
+        is_due = now >= min(self.next_event_at, self._next_review_at)
+        if is_due or self._offered_slot_count != self.requests.slots.count:
+            self.advance(now)
+            return
+        self.requests.update_predictions(now)
+        if attempt.dispatch.attempt_id in self._waiting.by_id:
+            step_s = max(self._pacer.allowed_step_s, attempt.scheduling.allowed_step_s)
+            self._pacer.allowed_step_s = step_s
+        if rank is not None and rank < self._blocked_rank:
+            self._offer_attempt(attempt, rank, now)
+        if self._offered_slot_count is None or (
+            self._blocked_rank < LAST_RANK and self.requests.has_free_slot()
+        ):
+            self.next_event_at = now
+        self.next_event_at = min(self.next_event_at, self._next_review_at)
+        self._report_status()
 
     def _send_requests(self, now: float) -> None:
-        requests, is_behind_held = self.requests, False
-        attempts = (*self._waiting.values(), *(item.attempt for item in requests.spare.values()))
-        self._pacer.allowed_step_s = max(item.scheduling.allowed_step_s for item in attempts)
-        for attempt in sorted(self._waiting.values(), key=_get_rank):
-            if attempt.conversation is None or attempt.needs_grant():
-                continue
-            is_suspended = attempt.dispatch.attempt_id in self._suspended_ids
-            if is_suspended or is_excluded_by_reserve(attempt, requests):
-                continue
-            if attempt.scheduling.token_interval_s < math.inf:
-                cache_tokens = self.spec.cache_tokens
-                for victim in select_displaced_attempts(requests, attempt, cache_tokens, now):
-                    self._finish_attempt(victim, "aborted", "a call of a higher class arrived", now)
-            if not (requests.has_free_slot() or self._preempt_request(attempt, now)):
-                return
-            if self._pacer.admit_request(attempt, now, is_behind_held=is_behind_held):
-                self._send_request(attempt, attempt.conversation, now)
-            else:
-                is_behind_held, self.next_event_at = True, now + PACING_INTERVAL_S
+        self._held_rank = self._blocked_rank = LAST_RANK
+        spare = map(attrgetter("attempt"), self.requests.spare.values())
+        steps_s = map(_get_allowed_step_s, chain(self._waiting.by_id.values(), spare))
+        self._pacer.allowed_step_s = max(steps_s, default=0.0)
+        for rank, attempt in self._waiting.iterate_ready():
+            self._offer_attempt(attempt, rank, now)
+            if self._blocked_rank < LAST_RANK:
+                break
+        self._offered_slot_count = self.requests.slots.count
+
+    def _offer_attempt(self, attempt: Attempt, rank: Rank, now: float) -> None:
+        """Send the request of a ready `attempt`, or record what holds it."""
+        requests, attempt_id = self.requests, attempt.dispatch.attempt_id
+        if attempt_id in self._suspended_ids or self.reserve.excludes_attempt(attempt):
+            return
+        is_returned = attempt_id not in self._attempts
+        if attempt.scheduling.token_interval_s < math.inf and not is_returned:
+            for victim in select_displaced_attempts(requests, attempt, self.spec.cache_tokens, now):
+                self._finish_attempt(victim, "aborted", "a call of a higher class arrived", now)
+        if is_returned or not (requests.has_free_slot() or self._preempt_request(attempt, now)):
+            self._blocked_rank = rank
+        elif self._pacer.admit_request(attempt, now, is_behind_held=self._held_rank < rank):
+            self._send_request(attempt, now)
+        else:
+            self._held_rank = min(self._held_rank, rank)
+            self.next_event_at = min(self.next_event_at, now + PACING_INTERVAL_S)
 
     def _preempt_request(self, attempt: Attempt, now: float) -> bool:
         """Return whether a slot has been freed for `attempt`, which requires a promotion (P5)."""
@@ -377,18 +421,20 @@ class ServerEngine:
             self._finish_attempt(victim, "aborted", PREEMPTED_CAUSE, now)
         return bool(victims)
 
-    def _send_request(self, attempt: Attempt, conversation: Conversation, now: float) -> None:
-        dispatch = attempt.dispatch
-        del self._waiting[dispatch.attempt_id]
+    def _send_request(self, attempt: Attempt, now: float) -> None:
+        dispatch, conversation = attempt.dispatch, attempt.conversation
+        assert conversation is not None
+        self._waiting.record_request(attempt, now)
         attempt.start_request(now)
         # An unknown server can withhold a tool call without a chunk that shows its start.
         is_opaque = not attempt.is_streamed or (self._is_generic and conversation.tools is not None)
         self.requests.add_request(attempt, now, is_opaque=is_opaque)
+        self._update_reserve(attempt)
         request = Request(
             conversation=conversation,
             max_tokens=attempt.max_tokens,
             ignore_eos=dispatch.sampling.ignore_eos,
-            rank=attempt.scheduling.level - batching.PROMOTED_LEVEL,
+            rank=self._overdue.select_rank(attempt),
             session_id=self.requests.cache.open_session(dispatch),
             is_streamed=attempt.is_streamed,
         )
@@ -406,6 +452,10 @@ class ServerEngine:
             self._finish_attempt(request.attempt, "aborted", "the request can have hung", now)
         for attempt in select_overdue_attempts(requests, self._settings.promotion_threshold_s, now):
             self._finish_attempt(attempt, "aborted", WAIT_TIMEOUT_CAUSE, now)
+        for attempt in () if self._is_generic else self._overdue.list_passed_streams(now):
+            self._finish_attempt(attempt, "aborted", WAIT_TIMEOUT_CAUSE, now)
+        if self._info.priority_sign:
+            self._overdue.review_requests(now)
         self.recomputes.charge_open_requests()
         for attempt in (request.attempt for request in requests.by_attempt.values()):
             if attempt.needs_grant():  # For its recomputes, in case this host is lost.
@@ -413,13 +463,16 @@ class ServerEngine:
         self._status_reporter.blocked_s = 0.0
         if is_blocked(requests):
             self._status_reporter.blocked_s = requests.bound_output_s(self._attempts.values())
-        for attempt in list(self._waiting.values()):
+        self._waiting.release_positions()
+        for attempt in list(self._waiting.by_id.values()):
             if cause := self._find_return_cause(attempt, now):
                 self._finish_attempt(attempt, "aborted", cause, now)
+                if attempt.scheduling.level == batching.PROMOTED_LEVEL:
+                    self._waiting.hold_position(attempt)
         if not self._attempts:
             requests.calibration.record_idleness(now)
         has_estimates = requests.calibration.get_confidence() or requests.slots.is_lowered()
-        has_timeouts = self._attempts or has_estimates
+        has_timeouts = self._attempts or self._waiting.returned or has_estimates
         interval_s = REVIEW_INTERVAL_S * self._time_scale
         self._next_review_at = now + interval_s if has_timeouts else math.inf
 
@@ -435,7 +488,7 @@ class ServerEngine:
         requests = self.requests
         if now - attempt.queued_at < get_queue_timeout_s(requests, attempt):
             return None
-        has_slot = requests.has_free_slot() and not is_excluded_by_reserve(attempt, requests)
+        has_slot = requests.has_free_slot() and not self.reserve.excludes_attempt(attempt)
         return None if has_slot and now >= self.backs_off_until else "the server has no free slot"
 
     def _settle_request(self, request: OpenRequest, extent: WorkExtent, now: float) -> None:
@@ -446,10 +499,16 @@ class ServerEngine:
         request.attempt.settle_request(extent, elapsed_us)
         self._unstreamed.pop(request.attempt.dispatch.attempt_id, None)
 
+    def _remove_request(self, request: OpenRequest, output_segment: bytes, now: float) -> None:
+        self.requests.remove_request(request, output_segment, now)
+        self._overdue.remove_request(request)
+        self._update_reserve(request.attempt)
+        self._offered_slot_count = None
+
     def _close_request(self, request: OpenRequest, extent: WorkExtent, now: float) -> None:
         """End an incomplete request."""
         self._settle_request(request, extent, now)
-        self.requests.remove_request(request, b"", now)
+        self._remove_request(request, b"", now)
         request.attempt.output.discard_completion()
         request.attempt.queued_at = now
 
@@ -464,15 +523,19 @@ class ServerEngine:
     ) -> None:
         self._cancel_operation(attempt, now)
         del self._attempts[attempt.dispatch.attempt_id]
-        self._waiting.pop(attempt.dispatch.attempt_id, None)
+        self._waiting.remove_attempt(attempt)
+        self._update_reserve(attempt)
         finished = attempt.build_finished(outcome, reason, now)
         finished.error_status = status
         self.reports.append(finished)
 
     def _report_status(self, *, is_due: bool = False) -> None:
         """Report a change that placement needs at once. Others wait for a frame or a review."""
-        status = self._status_reporter.take_status(
-            self._waiting.values(),
+        reporter = self._status_reporter
+        if not reporter.blocked_s and self._attempts and self.reserve.is_exhausted():
+            reporter.blocked_s = self.requests.bound_output_s(self._attempts.values())
+        status = reporter.take_status(
+            len(self._waiting.by_id),
             1 if self._is_backing_off else self.requests.slots.count,
             only_if_urgent=not (is_due or self.reports),
         )

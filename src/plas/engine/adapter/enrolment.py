@@ -41,6 +41,7 @@ from plas.engine.adapter.requests import Request, encode_request_pieces, find_re
 from plas.engine.adapter.server_info import ServerInfo
 from plas.engine.adapter.server_load import ServerLoad
 from plas.engine.adapter.shared_probe import SharedProbe
+from plas.engine.adapter.slot_probe import SlotProbe
 from plas.engine.adapter.slots import QUEUED_DELAY_S, REJECTED_DELAY_S
 from plas.engine.adapter.stream_poller import StreamPoller
 from plas.engine.adapter.subscriber import receive_kv_events
@@ -129,6 +130,7 @@ class Enrolment:
         self._names = NameResolver(host, client, info, self._breaker)
         self._tasks: dict[int, asyncio.Task[None]] = {}
         self._load_probe = SharedProbe(self._poll_load)
+        self._slot_probe = SlotProbe(host, self.engine, client, info)
         self._poller = StreamPoller(self.engine)
         self._count_tasks: set[asyncio.Task[None]] = set()
         self._busy_counts: Counter[int] = Counter()
@@ -168,6 +170,7 @@ class Enrolment:
             self._host.add_engine(self.engine, failure.set_result)
             subscription = self._task_group.create_task(self._subscribe_to_events())
             polling = self._task_group.create_task(self._follow_load())
+            slot_test = self._task_group.create_task(self._slot_probe.measure_on_demand())
             salt_test = self._task_group.create_task(self._test_cache_salt())
             check = self._task_group.create_task(self._breaker.wait_for_fault())
             check.add_done_callback(lambda _: self.stop())
@@ -175,7 +178,7 @@ class Enrolment:
             if failure.done():
                 raise failure.result()
             fault = check.result() if check.done() else ServerError("it has been removed")
-            for task in (check, subscription, polling, salt_test, *self._count_tasks):
+            for task in (check, subscription, polling, slot_test, salt_test, *self._count_tasks):
                 task.cancel()
             self._names.cancel_lookups()
             reason = f"{SERVER_FAILURE_PREFIX}{fault}"

@@ -3,9 +3,7 @@
 A returned call repeats its request, so a client that has seen no output gets the same answer.
 """
 
-import math
-from collections import Counter
-from collections.abc import Container, Iterable
+from collections.abc import Iterable
 from itertools import islice
 
 from plas.engine.adapter.attempt import Attempt
@@ -15,7 +13,6 @@ from plas.policy.batching import (
     EXCESS_LEVEL,
     PROMOTED_LEVEL,
     compute_return_time,
-    is_long_stream,
 )
 from plas.protocol.engines import ReturnCalls
 
@@ -26,9 +23,6 @@ MAX_DISCARDED_COUNT = 3
 PREEMPTION_DELAY_S = 30.0
 """A request is preempted only if no slot has become free for this long, or for a shorter
 `promotion_threshold_s`. Otherwise the next free slot costs no repeated work."""
-MIN_RESERVING_SLOT_COUNT = 8
-"""A smaller server would lose too much of its capacity to a reserved slot."""
-RESERVED_SLOT_SHARE = 1 / 32
 
 
 def _can_move(attempt: Attempt) -> bool:
@@ -122,43 +116,8 @@ def select_overdue_attempts(
 
 
 def is_blocked(requests: OpenRequests) -> bool:
-    """Return whether only the end of an output can give some promoted calls a slot."""
-    has_slot = requests.has_free_slot() or _select_victims(requests)
-    return not has_slot or bool(list_excluded_tenants(requests))
-
-
-def is_excluded_by_reserve(attempt: Attempt, requests: OpenRequests) -> bool:
-    """Return whether `attempt` must leave the remaining slots to other calls (P5).
-
-    A long stream cannot be preempted, so its promotion does not open the reserve to it.
-    """
-    return _is_long_stream(attempt) and attempt.dispatch.tenant in list_excluded_tenants(requests)
-
-
-def count_excluded_attempts(attempts: Iterable[Attempt], tenants: Container[str]) -> int:
-    return sum(_is_long_stream(item) and item.dispatch.tenant in tenants for item in attempts)
-
-
-def _is_long_stream(attempt: Attempt) -> bool:
-    return is_long_stream(attempt.is_streaming, attempt.count_max_output_tokens())
-
-
-def list_excluded_tenants(requests: OpenRequests) -> list[str]:
-    """If long streams leave only the reserve, return the tenants that hold at least as much.
-
-    A measured slot count has no reserve, because only a full server shows that count.
-    """
-    slot_count = requests.slots.max_count
-    if not MIN_RESERVING_SLOT_COUNT <= slot_count < math.inf:
-        return []
-    reserved_count = math.ceil(RESERVED_SLOT_SHARE * slot_count)
-    if len(requests.by_attempt) < slot_count - reserved_count:
-        return []
-    attempts = (request.attempt for request in requests.by_attempt.values())
-    counts = Counter(attempt.dispatch.tenant for attempt in attempts if _is_long_stream(attempt))
-    if counts.total() < slot_count - reserved_count:
-        return []
-    return [tenant for tenant, count in counts.items() if count >= reserved_count]
+    """Return whether only the end of an output can give a promoted call a slot."""
+    return not (requests.has_free_slot() or _select_victims(requests))
 
 
 def _select_victims(requests: OpenRequests) -> list[Attempt]:

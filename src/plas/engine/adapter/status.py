@@ -1,13 +1,11 @@
 """Decides when a server's load and measurements are reported to its shard."""
 
 import math
-from collections.abc import Collection
 
 import msgspec
 
-from plas.engine.adapter.attempt import Attempt
-from plas.engine.adapter.moves import count_excluded_attempts, list_excluded_tenants
 from plas.engine.adapter.open_requests import OpenRequests
+from plas.engine.adapter.reserve import SlotReserve
 from plas.protocol.engines import EngineSpec, EngineStatus
 
 UNSHARED_RATIO_TOLERANCE = 0.1
@@ -16,11 +14,12 @@ CONFIDENCE_TOLERANCE = 0.02
 
 
 class StatusReporter:
-    def __init__(self, spec: EngineSpec, requests: OpenRequests) -> None:
+    def __init__(self, spec: EngineSpec, requests: OpenRequests, reserve: SlotReserve) -> None:
         self.blocked_s = 0.0
         self.variants = spec.variants
         self._spec = spec
         self._requests = requests
+        self._reserve = reserve
         self._previous: EngineStatus | None = None
 
     def forget_reports(self) -> None:
@@ -28,15 +27,15 @@ class StatusReporter:
         self._previous = None
 
     def take_status(
-        self, waiting: Collection[Attempt], slot_count: int, *, only_if_urgent: bool
+        self, waiting_count: int, slot_count: int, *, only_if_urgent: bool
     ) -> EngineStatus | None:
         """Return the status if it has changed. A change is urgent if placement depends on it."""
         requests, spec, previous = self._requests, self._spec, self._previous
-        status = EngineStatus(spec.engine, 0, len(requests.by_attempt), len(waiting))
+        status = EngineStatus(spec.engine, 0, len(requests.by_attempt), waiting_count)
         status.blocked_s = self.blocked_s
-        if tenants := list_excluded_tenants(requests):
+        if tenants := self._reserve.list_excluded_tenants():
             status.excluded_tenants = tuple(sorted(tenants))
-            status.excluded_count = count_excluded_attempts(waiting, tenants)
+            status.excluded_count = self._reserve.count_waiting_streams(tenants)
         requests.cache.fill_status(status)
         calibration = requests.calibration
         confidence, tiers = calibration.get_confidence(), requests.cache.tiers.estimate
@@ -59,6 +58,7 @@ class StatusReporter:
             )
         elif (
             not status.evicted_programs
+            and bool(status.blocked_s) == bool(previous.blocked_s)
             and status.excluded_tenants == previous.excluded_tenants
             and status.excluded_count == previous.excluded_count
         ):

@@ -1,0 +1,170 @@
+"""Measures how many requests a vLLM server runs at once, which it does not report.
+
+A long stream that turns out to have taken the last slot cannot be aborted. Probes therefore take
+the further slots first, and the server's load report shows how many of them run.
+"""
+
+import asyncio
+import contextlib
+import math
+from functools import partial
+
+from plas.engine.adapter.canary import CANARY_RANK, CANARY_TIMEOUT_S, build_probe_conversation
+from plas.engine.adapter.chunks import Chunk
+from plas.engine.adapter.client import ServerClient, ServerError
+from plas.engine.adapter.engine import ServerEngine
+from plas.engine.adapter.gauges import fetch_load
+from plas.engine.adapter.requests import Request, encode_request
+from plas.engine.adapter.reserve import Measurement, count_reserved_slots
+from plas.engine.adapter.server_info import ServerInfo
+from plas.engine.host.server import EngineHost
+
+HEADROOM_RATIO = 1.5
+"""A round measures this multiple of the slots that are needed, so that few streams wait for one."""
+MAX_PROBE_COUNT = 64
+PROBE_TOKENS = 4096
+"""The output limit of a probe, which is aborted at the end of its round."""
+POLL_INTERVAL_S = 0.25
+QUEUED_S = 1.0
+"""Wall seconds in which no further probe has started, after which a queue shows a full server."""
+MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 1.0, 60.0
+MAX_FAILED_ROUND_COUNT = 3
+"""A measured server keeps its reserve through this many rounds in a row without a result."""
+
+
+class _Round:
+    """Concurrent probes at the lowest priority."""
+
+    def __init__(self, client: ServerClient, info: ServerInfo, probe_count: int) -> None:
+        self.unstarted_count = probe_count
+        self.running_count = 0
+        self.measured_count = 0
+        """The most running requests in a load report."""
+        self.is_rejected = self.has_failed = False
+        self.changed_at = asyncio.get_running_loop().time()
+        self.is_started = asyncio.Event()
+        self._client = client
+        conversation = build_probe_conversation(info)
+        max_tokens = min(PROBE_TOKENS, (info.context_tokens or 2 * PROBE_TOKENS) // 2)
+        request = Request(conversation, max_tokens, ignore_eos=True, rank=CANARY_RANK)
+        self._body = encode_request(request, info, None)
+        self._is_text_completion = conversation.text_prompt is not None
+
+    async def send_probe(self) -> None:
+        has_started = False
+
+        def record_chunk(_chunk: Chunk) -> None:
+            nonlocal has_started
+            if not has_started:
+                has_started = True
+                self.running_count += 1
+                self._remove_unstarted_probe()
+
+        try:
+            await self._client.stream_completion(
+                self._body, record_chunk, None, self._is_text_completion
+            )
+        except ServerError as error:
+            if error.is_overload() and not has_started:
+                self.is_rejected = True
+                self._remove_unstarted_probe()
+                return
+        self.has_failed = True  # It has ended before the load report could count it.
+        self.is_started.set()
+
+    def _remove_unstarted_probe(self) -> None:
+        self.unstarted_count -= 1
+        self.changed_at = asyncio.get_running_loop().time()
+        if not self.unstarted_count:
+            self.is_started.set()
+
+
+class SlotProbe:
+    def __init__(
+        self, host: EngineHost, engine: ServerEngine, client: ServerClient, info: ServerInfo
+    ) -> None:
+        self._host, self._engine, self._client, self._info = host, engine, client, info
+        self._reserve = engine.reserve
+        self._is_requested = asyncio.Event()
+        if info.kind == "vllm" and info.max_num_seqs is None:
+            self._reserve.measurement = "partial"
+            self._reserve.request_measurement = self._is_requested.set
+
+    async def measure_on_demand(self) -> None:
+        """A complete measurement is repeated, because a prefill or a full cache queues too."""
+        engine, reserve, delay_s = self._engine, self._reserve, MIN_RETRY_DELAY_S
+        failed_count = 0
+        while True:
+            while not reserve.needs_measurement():
+                self._is_requested.clear()
+                await self._is_requested.wait()
+            self._is_requested.clear()
+            await self._wait_for_usable_server()
+            earlier_count = reserve.measured_count
+            measurement, slot_count = await self._run_round()
+            failed_count = failed_count + 1 if measurement == "none" else 0
+            if not (earlier_count and 0 < failed_count <= MAX_FAILED_ROUND_COUNT):
+                update = partial(self._apply_measurement, measurement, slot_count)
+                self._host.update_engine(engine, update)
+            has_risen = reserve.measured_count > earlier_count
+            if has_risen:
+                delay_s = MIN_RETRY_DELAY_S
+            if measurement != "partial" or not has_risen:
+                # Streams wait for a partial measurement, which can miss requests in transit.
+                await asyncio.sleep(delay_s / 10 if measurement == "partial" else delay_s)
+                delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
+
+    async def _wait_for_usable_server(self) -> None:
+        engine, clock = self._engine, self._host.clock
+        while engine.is_suspected or clock.get_time() < engine.backs_off_until:
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    def _apply_measurement(self, measurement: Measurement, slot_count: int, now: float) -> None:
+        self._reserve.measured_count = max(self._reserve.measured_count, slot_count)
+        self._reserve.measurement = measurement
+        self._engine.advance(now)
+
+    def _count_probes(self) -> int:
+        reserve, requests = self._reserve, self._engine.requests
+        slot_count = reserve.measured_count + 1
+        if reserve.measurement == "partial":
+            stream_count = min(reserve.count_streams(), requests.slots.count)
+            needed_count = stream_count + max(count_reserved_slots(stream_count), 1)
+            slot_count = max(slot_count, math.ceil(HEADROOM_RATIO * needed_count))
+        return min(max(slot_count - len(requests.by_attempt), 1), MAX_PROBE_COUNT)
+
+    async def _run_round(self) -> tuple[Measurement, int]:
+        if await fetch_load(self._client, "vllm", 0) is None:
+            return "none", 0
+        probes = _Round(self._client, self._info, probe_count := self._count_probes())
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(probes.send_probe()) for _ in range(probe_count)]
+            measurement = await self._follow_round(probes)
+            for task in tasks:
+                task.cancel()
+        return measurement, probes.measured_count
+
+    async def _follow_round(self, probes: _Round) -> Measurement:
+        """Poll the load until all probes run or the others are queued."""
+        loop = asyncio.get_running_loop()
+        while True:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(probes.is_started.wait(), POLL_INTERVAL_S)
+            running_count, unstarted_count = probes.running_count, probes.unstarted_count
+            unchanged_s = loop.time() - probes.changed_at
+            load = await fetch_load(self._client, "vllm", 0)
+            if load is None or probes.has_failed:
+                return "none"
+            probes.measured_count = max(probes.measured_count, load.running_count)
+            if load.running_count < running_count:  # The report is late, or of another replica.
+                if unchanged_s >= QUEUED_S:
+                    return "none"
+                await asyncio.sleep(POLL_INTERVAL_S)
+            elif not unstarted_count:
+                return "complete" if probes.is_rejected else "partial"
+            elif unchanged_s >= CANARY_TIMEOUT_S:
+                return "complete" if load.waiting_count else "none"
+            elif unchanged_s >= QUEUED_S and load.waiting_count >= unstarted_count:
+                can_follow_prefill = not running_count and self._engine.requests.prefilling
+                if not can_follow_prefill:
+                    return "complete"

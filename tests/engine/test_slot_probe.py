@@ -1,0 +1,125 @@
+"""On vLLM without a stated limit, long streams take only slots that probes have measured."""
+
+import asyncio
+import json
+from contextlib import closing
+
+import pytest
+
+from plas.engine.adapter.chunks import Choice, Chunk, Delta, Usage
+from plas.engine.adapter.client import ServerError
+from plas.engine.adapter.slot_probe import MAX_RETRY_DELAY_S, PROBE_TOKENS
+from plas.engine.adapter.timeouts import QUEUE_TIMEOUT_S
+from plas.protocol.engines import EngineStatus
+from tests.engine.virtual_server import TICK_S, VirtualServer
+
+LONG_TOKENS = 50_000
+
+
+class SlottedServer(VirtualServer):
+    """Runs `slot_count` requests, and queues or rejects further ones."""
+
+    def __init__(self, slot_count, rejects_requests=False, **fields):
+        self.slot_count, self.rejects_requests = slot_count, rejects_requests
+        self.running_limits, self.sent_limits = [], []
+        """The `max_tokens` of each request."""
+        self.waiting_count = self.token_count = 0
+        super().__init__("vllm", **{"max_num_seqs": None} | fields)
+        self.report_load = lambda: (
+            f"vllm:num_requests_running {len(self.running_limits)}\n"
+            f"vllm:num_requests_waiting {self.waiting_count}\n"
+            f"vllm:generation_tokens_total {self.token_count}\n"
+        )
+
+    async def stream_completion(self, body, on_chunk, *_arguments):
+        max_tokens = json.loads(body if isinstance(body, bytes) else b"".join(body))["max_tokens"]
+        self.sent_limits.append(max_tokens)
+        self.waiting_count += 1
+        try:
+            while len(self.running_limits) >= self.slot_count:
+                if self.rejects_requests:
+                    raise ServerError("HTTP 503", 503)
+                await asyncio.sleep(TICK_S)
+        finally:
+            self.waiting_count -= 1
+        self.running_limits.append(max_tokens)
+        try:
+            for token_count in range(1, max_tokens + 1):
+                self.token_count += 1
+                choice = Choice(Delta("word "), "length" if token_count == max_tokens else None)
+                on_chunk(Chunk([choice], Usage(10, token_count)))
+                await asyncio.sleep(TICK_S)
+        finally:
+            self.running_limits.remove(max_tokens)
+
+    def start_streams(self, stream_count, first_id=0):
+        for attempt_id in range(first_id, first_id + stream_count):
+            self.dispatch_call(attempt_id, max_tokens=LONG_TOKENS, is_streaming=True)
+        self.run_for(3)
+
+    def list_statuses(self):
+        return [report for report in self.engine.reports if isinstance(report, EngineStatus)]
+
+
+@pytest.mark.parametrize("rejects_requests", [False, True])
+@pytest.mark.parametrize(("slot_count", "expected"), [(4, 3), (5, 4), (16, 15), (40, 38)])
+def test_short_call_gets_a_slot_beside_long_streams(slot_count, expected, rejects_requests):
+    with closing(SlottedServer(slot_count, rejects_requests)) as server:
+        server.start_streams(slot_count + 2)
+        assert server.sent_limits.count(LONG_TOKENS) == expected
+        assert server.list_statuses()[-1].excluded_tenants == ("t",)
+        server.dispatch_call(100, max_tokens=5, is_streaming=True)
+        server.run_for(5)
+        assert server.get_outcomes()[100] == "completed"
+        assert server.running_limits.count(LONG_TOKENS) == expected
+
+
+def test_server_with_free_slots_gets_every_stream_and_keeps_its_bound():
+    with closing(SlottedServer(256)) as server:
+        server.start_streams(50)
+        assert server.running_limits == [LONG_TOKENS] * 50
+        assert server.sent_limits.count(PROBE_TOKENS) <= 100
+        assert not any(item.blocked_s or item.excluded_tenants for item in server.list_statuses())
+
+
+def test_measurement_rises_after_a_temporary_queue():
+    with closing(SlottedServer(6)) as server:
+        server.start_streams(6)
+        server.run_for(QUEUE_TIMEOUT_S)
+        server.slot_count = 64
+        server.run_for(MAX_RETRY_DELAY_S)
+        assert not server.list_statuses()[-1].excluded_tenants
+        server.start_streams(10, first_id=10)
+        assert server.running_limits == [LONG_TOKENS] * 15
+
+
+def test_reserve_survives_a_short_outage_of_the_load_reports():
+    with closing(SlottedServer(6)) as server:
+        server.start_streams(6)
+        server.report_load = None
+        server.start_streams(20, first_id=10)
+        assert server.sent_limits.count(LONG_TOKENS) == 5
+
+
+@pytest.mark.parametrize(
+    "report_load",
+    [
+        None,
+        lambda: (
+            "vllm:num_requests_running 0\nvllm:num_requests_waiting 0\n"
+            "vllm:generation_tokens_total 0\n"
+        ),
+    ],
+)
+def test_streams_are_sent_if_the_load_reports_cannot_measure_the_slots(report_load):
+    with closing(SlottedServer(16)) as server:
+        server.report_load = report_load
+        server.start_streams(10)
+        assert server.running_limits.count(LONG_TOKENS) == 10
+
+
+@pytest.mark.parametrize(("stated_count", "stream_count"), [(16, 16), (None, 3)])
+def test_server_gets_no_probe_without_need(stated_count, stream_count):
+    with closing(SlottedServer(16, max_num_seqs=stated_count)) as server:
+        server.start_streams(stream_count)
+        assert PROBE_TOKENS not in server.sent_limits
