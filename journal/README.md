@@ -75,6 +75,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [server-health](server-health.md): whether the request or the server caused a failure.
 - [suspicion](suspicion.md): a suspected server keeps its open requests.
 - [server-evidence](server-evidence.md): what may end a request or lower a server's slots, and two limits that remain.
+- [server-promotion](server-promotion.md): calls that wait inside a server, and a reserve on servers that state no limit.
 - [server-discovery](server-discovery.md): finding servers by DNS or by a label selector.
 - [data-parallel](data-parallel.md): each rank behind one port as an engine.
 - [vllm-plugin](vllm-plugin.md): a scheduler plugin (removed), and vLLM without a GPU.

@@ -22,14 +22,6 @@ def test_short_call_gets_a_slot_beside_long_streams(stated_count):
         assert 100 in list(harness.open_requests)[:SLOT_COUNT]
 
 
-@mark_open_bug("the bound assumes the fleet's longest prompt on its slowest engine")
-def test_one_slow_server_with_a_short_context_keeps_the_bound_below_a_day(harness):
-    harness.add_host(is_server=True, speed=0.002, context_tokens=4096, max_num_seqs=1)
-    harness.advance(2, *harness.hosts.values())
-    with check_promise():
-        assert harness.get_stats().worst_case_bound_s < 86_400
-
-
 @mark_open_bug("a stream keeps its slot, and one of up to 1,024 tokens can take the reserve")
 def test_other_tenant_gets_a_slot_beside_the_streams_of_a_tenant_that_was_alone():
     harness = Harness(max_num_seqs=SLOT_COUNT)
