@@ -70,6 +70,18 @@ def test_node_is_missing_only_if_it_is_listed_and_has_run():
     assert tracker.count_missing_nodes(CellSettings(schedulers=["a:1"])) == {}
 
 
+@pytest.mark.parametrize(("schedulers", "expected_counts"), [(None, {}), ({}, {"gateway": 1})])
+def test_silent_exit_of_a_gateway_is_a_crash_only_if_it_would_announce_its_drain(
+    schedulers, expected_counts
+):
+    """A rollout starts each new gateway before it stops one of the former release."""
+    tracker = DepartureTracker()
+    for now, node_ids in enumerate([[1], [1, 2], [2]]):
+        pings = (Ping(node_id=key, is_gateway=True, schedulers=schedulers) for key in node_ids)
+        tracker.update({Mock(): ping for ping in pings}, [], now)
+    assert tracker.count_missing_nodes(CellSettings()) == expected_counts
+
+
 def test_overlapping_replacement_of_a_gateway_with_two_listed_addresses(start_fleet):
     fleet = start_fleet()
     urls = fleet.config.cells[0].gateways

@@ -85,7 +85,10 @@ class DepartureTracker:
         self._peak_role_counts |= self._role_counts
         serving_ids = {p.listener_id or p.node_id for p in gateway_pings if p.is_gateway}
         self._crashes["gateway"].update(serving_ids, self._draining_gateway_ids, now)
-        self._draining_gateway_ids.clear()
+        # A gateway of protocol version 5 sends no `schedulers`, and does not announce its drain.
+        self._draining_gateway_ids = {
+            ping.listener_id or ping.node_id for ping in gateway_pings if ping.schedulers is None
+        }
         stopped_addresses = self._scheduler_addresses.difference(crashed_addresses)
         self._scheduler_addresses = set(scheduler_addresses)
         self._crashes["scheduler"].update(self._scheduler_addresses, stopped_addresses, now)
