@@ -15,7 +15,7 @@ from plas.engine.adapter.server_info import ServerInfo
 def is_salt_trusted(replica_count, has_effect, seed=0):
     rng, cache_keys = random.Random(seed), set()
 
-    async def stream_completion(body, on_chunk):
+    async def stream_completion(body, on_chunk, *_arguments):
         key = rng.randrange(replica_count), has_effect and json.loads(body)["cache_salt"]
         on_chunk(Chunk(usage=Usage(200, 1, {"cached_tokens": 160 * (key in cache_keys)})))
         cache_keys.add(key)
