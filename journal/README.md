@@ -13,6 +13,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [batch-engines](batch-engines.md): engines with long steps for a large batch load, and batch work during a peak.
 - [weighted-slots](weighted-slots.md): the progress bound for calls of any size.
 - [eligibility](eligibility.md): one rule for the engines that can take a call, and the bound on engines that differ.
+- [capabilities](capabilities.md): servers without a tool parser or a chat template.
 - [fair-promotion](fair-promotion.md): the first proved bound, whose rules for engines remain.
 - [takeover-clocks](takeover-clocks.md): how a call's wait survives a takeover.
 - [tiered-cache](tiered-cache.md): placement with contexts in host memory.

@@ -45,6 +45,7 @@ class StatusReporter:
             or not math.isclose(confidence, spec.confidence, rel_tol=CONFIDENCE_TOLERANCE)
             or calibration.cost_model is not spec.cost_model
             or self.variants is not spec.variants
+            or requests.info.missing_capabilities is not spec.missing_capabilities
             or tiers is not spec.tiers
         ):
             status.spec = self._spec = msgspec.structs.replace(
@@ -54,6 +55,7 @@ class StatusReporter:
                 speed=calibration.speed,
                 cost_model=calibration.cost_model,
                 variants=self.variants,
+                missing_capabilities=requests.info.missing_capabilities,
                 tiers=tiers,
             )
         elif (
