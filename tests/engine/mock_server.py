@@ -77,7 +77,8 @@ class MockServer:
         """The bodies and headers of all completion requests except the adapter's canaries."""
         self.models_status = self.completion_status = 200
         self.is_valid: Callable[[dict[str, Any]], bool] = lambda _body: True
-        """A body for which this is false gets status 422."""
+        """A body for which this is false gets `validation_error`."""
+        self.validation_error = 422, "validation failed"
         self.completes_text = False
         self.bytes_per_token = 1
         self.letter = "w"
@@ -161,7 +162,8 @@ class MockServer:
             self.requests.append(dict(body))
             self.headers.append({name.lower(): value for name, value in request.headers.items()})
         if not self.is_valid(body):
-            return web.json_response({"error": "validation failed"}, status=422)
+            status, message = self.validation_error
+            return web.json_response({"error": message}, status=status)
         statuses = {"invalid": 400, "error": 500, "limited": 429}
         statuses["busy"] = 200 if is_repeated else 429
         if (status := statuses.get(str(instruction), self.completion_status)) != 200:

@@ -123,6 +123,20 @@ def test_known_server_that_rejects_a_plain_request_is_not_enrolled(server, owner
         run_discovery(server)
 
 
+@pytest.mark.parametrize(
+    ("error", "expected"),
+    [
+        ((400, "no parser"), ["tools"]),
+        ((500, "tool parsing is disabled by frontend configuration"), ["tools"]),
+        ((500, "unrelated"), []),
+    ],
+)
+def test_vllm_that_fails_requests_with_tools_is_enrolled(server, error, expected):
+    server.model["owned_by"], server.validation_error = "vllm-frontend-rs", error
+    server.is_valid = lambda body: "tools" not in body
+    assert list(run_discovery(server, kind="vllm").missing_capabilities) == expected
+
+
 def test_sglang_is_recognized(server):
     server.model["owned_by"] = "sglang"
     server.documents["/server_info"] = json.dumps(

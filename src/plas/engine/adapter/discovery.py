@@ -32,6 +32,7 @@ TOOL_PARSER_OPTIONS = {
     "vllm": "--enable-auto-tool-choice --tool-call-parser NAME",
     "llama.cpp": "--jinja",
 }
+MISSING_PARSER_TEXTS = ("--jinja", "tool parsing is disabled")
 CACHE_REPORT_OPTIONS = {"vllm": "--enable-prompt-tokens-details", "sglang": "--enable-cache-report"}
 SGLANG_DISABLED_EFFORTS = {"hunyuan": "no_think", "inkling": "none", "mistral": "none"}
 """By reasoning parser. With other parsers, SGLang disables thinking by a template argument."""
@@ -219,9 +220,9 @@ async def probe_chat_template(client: ServerClient, info: ServerInfo) -> Complet
 
 
 def can_reject_tools(error: ServerError) -> bool:
-    """Some versions of llama.cpp name their missing option with status 500."""
+    """llama.cpp and vLLM's Rust frontend can report their missing parser with status 500."""
     is_rejection = error.is_invalid_request() and not error.is_context_overflow()
-    return is_rejection or TOOL_PARSER_OPTIONS["llama.cpp"] in str(error)
+    return is_rejection or any(text in str(error) for text in MISSING_PARSER_TEXTS)
 
 
 async def probe_tools(client: ServerClient, info: ServerInfo, model: str = "") -> None:
@@ -389,7 +390,8 @@ async def _test_options(client: ServerClient, info: ServerInfo) -> None:
         info.priority_sign = 0
         info.warnings.append("rejects priorities; start it with --scheduling-policy priority")
     if not info.missing_capabilities:
-        await probe_tools(client, info)
+        with contextlib.suppress(ServerError):  # The first rejection of a call repeats the test.
+            await probe_tools(client, info)
 
 
 async def probe_cache_salt(client: ServerClient, info: ServerInfo) -> None:
