@@ -111,7 +111,11 @@ class MixedTraffic(ShardSimulation):
         self._store_rng = random.Random(rng.random())
         """Separate, so that the store's faults do not depend on the order of the requests."""
         self._work_us, self._charges_us = Counter(), Counter()
-        self.bound_s = 0.0
+        self._published_bound_s = None
+        self._admission_bounds_s = {}
+        """By program, the lowest bound that was published when it submitted a call."""
+        self._outage_bound_s = 0.0
+        """The highest bound while engines were missing."""
         self.counts = Counter()
 
     def check_promises(self):
@@ -153,12 +157,19 @@ class MixedTraffic(ShardSimulation):
     def _send_request(self, peer, request, now):
         if type(request) is Submit and self.rng.random() < self._stream_share:
             request.wait = Wait.STREAM
+        if type(request) is Submit:
+            bound_s = self._published_bound_s or self._get_policy().get_worst_case_bound_s()
+            earlier_s = self._admission_bounds_s.get(request.program_id, bound_s)
+            self._admission_bounds_s[request.program_id] = min(earlier_s, bound_s)
         self.shard.handle_request(peer, request, now)
 
     def _run_until(self, end):
         super()._run_until(end)
         if end % 2 == 0:
-            self.bound_s = max(self.bound_s, self._get_policy().get_worst_case_bound_s())
+            policy = self._get_policy()
+            self._published_bound_s = policy.get_worst_case_bound_s()
+            if len(policy._pool.loads) < self.settings.engine_count:
+                self._outage_bound_s = max(self._outage_bound_s, self._published_bound_s)
 
     def _handle_sample(self, _):
         if self._store_rng.random() < 0.1:
@@ -175,7 +186,8 @@ class MixedTraffic(ShardSimulation):
             wait_s = outcome.max_program_wait_s or 0.0
             if not outcome.program_id.startswith("subagents"):  # It has one call at a time.
                 wait_s = max(wait_s, outcome.max_wait_s)
-            assert wait_s <= self.bound_s, f"P5: {outcome} exceeds {self.bound_s=}"
+            bound_s = max(self._admission_bounds_s[outcome.program_id], self._outage_bound_s)
+            assert wait_s <= bound_s, f"P5: {outcome} exceeds {bound_s=}"
             self.counts["promoted"] += outcome.promoted_call_count
 
     def _check_totals(self):

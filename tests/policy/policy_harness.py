@@ -25,9 +25,9 @@ LONG_PROGRAM_US = 60_000_000
 class Fleet:
     """Plays the shard for a policy. Each engine caches 100,000 tokens."""
 
-    def __init__(self, name, engine_count, limits=None, **parameters):
+    def __init__(self, name, engine_count, limits=None, threshold_s=THRESHOLD_S, **parameters):
         self.policy = create_policy(
-            PolicySettings(name=name, promotion_threshold_s=THRESHOLD_S, parameters=parameters),
+            PolicySettings(name=name, promotion_threshold_s=threshold_s, parameters=parameters),
             limits or Limits(),
             self,
         )

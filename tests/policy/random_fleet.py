@@ -1,6 +1,7 @@
 """Seeded runs of `plas` under floods, weights, batch work, tiers, adapters and mixed contexts.
 
-Engines join and leave, and their links, tiers and reserved slots change.
+Programs share prefixes. Engines join and leave, return calls that have timed out, and their links,
+tiers and reserved slots change.
 `python -m tests.policy.random_fleet FIRST_SEED SEED_COUNT` runs many seeds.
 """
 
@@ -13,17 +14,19 @@ from itertools import count
 
 from msgspec.structs import replace
 
+from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.engines import EngineStatus, Finished
+from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
 from plas.protocol.sampling import Sampling
-from plas.protocol.settings import TenantSettings
+from plas.protocol.settings import Limits, TenantSettings
 from tests.policy.policy_harness import THRESHOLD_S, PlasFleet
 from tests.policy.test_deadlines import ABSENT, LOCAL, SHARED
 
 STEP_S = 0.5
 ARRIVAL_S = 300.0
 STOP_S = 20_000.0
-MAX_IDLE_WAIT_S = 3.0
-"""A call can wait this long beside an idle engine, until the passes have sampled that engine."""
+MAX_IDLE_WAIT_S = 2.0
+"""A call can wait this long beside an idle engine, until the next passes."""
 TENANTS = ("flood", "heavy", "light")
 CONTEXT_LENGTHS = (8192, 32_768, 262_144)
 VARIANT_SETS = ((), (), ("sql",), ("sql", "code"))
@@ -40,9 +43,12 @@ def list_capable_engines(call, engines):
 
 
 class RandomFleet(PlasFleet):
-    def __init__(self, seed):
+    def __init__(self, seed, is_extended=False):
+        """`is_extended` adds shared prefixes, timeouts, and in some seeds a low limit on slots."""
+        self._is_extended = is_extended
         self.rng, self.counts = None, Counter()
-        super().__init__(0)
+        has_low_limit = is_extended and seed % 3 == 0
+        super().__init__(0, Limits(active_programs_per_engine=8) if has_low_limit else None)
         self.rng = rng = random.Random(seed)
         self.bound_engines.clear()
         self._tiers = rng.choice([ABSENT, LOCAL, SHARED])
@@ -82,7 +88,27 @@ class RandomFleet(PlasFleet):
         self.counts[priority.get_class().name] += 1
         self.counts["promoted"] += now - call.wait_started_at >= THRESHOLD_S
         self.counts["restricted"] += len(capable) < len(self.engines)
-        self._schedule(self.rng.uniform(1, 12), self._complete_call, call, engine)
+        self.counts["on_reserved"] += engine.policy_state.is_reserved
+        self.counts["on_slow_link"] += engine.has_slow_link
+        times_out = self._is_extended and self.rng.random() < 0.05
+        handle_end = self._time_out_call if times_out else self._complete_call
+        self._schedule(self.rng.uniform(1, 12), handle_end, call, engine)
+
+    def is_admitted(self, call):
+        """An idle engine that a queued call can use is about to get that call."""
+        if super().is_admitted(call):
+            # A shard adds a program after its admission, and this harness before.
+            self.policy._batch_admission.record_arrival(call.program.tenant)
+            return True
+        idle_engines = self._list_idle_engines(call)
+        for other in self._queued_calls:
+            idle_engines -= set(list_capable_engines(other, self.engines) or self.engines)
+        assert not idle_engines, f"a call is rejected beside an idle engine at {self.now}"
+        return False
+
+    def _list_idle_engines(self, call):
+        engines = set(list_capable_engines(call, self.engines)) - set(self.bound_engines.values())
+        return {engine for engine in engines if not engine.policy_state.excludes_call(call)}
 
     def _schedule(self, delay_s, handle_event, *arguments):
         heapq.heappush(self._events, (self.now + delay_s, next(self._ids), handle_event, arguments))
@@ -146,6 +172,7 @@ class RandomFleet(PlasFleet):
             program.program_id,
             token_count,
             parent,
+            prefix_tokens=self.rng.choice([0, 0, 1000, 20_000]) if self._is_extended else 0,
             is_long_stream=sampling.max_tokens > 100,
             sampling=sampling,
             variant=variant,
@@ -156,6 +183,14 @@ class RandomFleet(PlasFleet):
             self._remove_if_idle(program)
         elif call not in self.bound_engines:
             self._queued_calls[call] = None
+
+    def _time_out_call(self, call, engine):
+        if self.bound_engines.get(call) is engine:
+            report = Finished(0, 0, 0, 0, 0, "aborted", "", b"", WAIT_TIMEOUT_CAUSE, 0, 0, 0, 0)
+            self.policy.release_call(call, self.bound_engines.pop(call), report, self.now)
+            self.counts["timed_out"] += 1
+            self._queued_calls[call] = None
+            self.policy.enqueue_call(call, self.now)
 
     def _complete_call(self, call, engine):
         if self.bound_engines.get(call) is not engine:
@@ -182,13 +217,12 @@ class RandomFleet(PlasFleet):
             self.remove_program(self.programs.pop(program.program_id))
 
     def _check_idle_engines(self):
-        """Only a tier makes a call wait for a busy engine, or leave a reserved one idle."""
-        busy = set(self.bound_engines.values())
+        """With a tier, a call can wait for its context for as long as a recompute takes."""
         has_store = self.policy._placement.has_store
         for call, idle_since in self._queued_calls.items():
-            capable = list_capable_engines(call, self.engines)
-            is_idle = (all if has_store else any)(engine not in busy for engine in capable)
-            if not (capable and is_idle):
+            recompute_s = DEFAULT_COST_MODEL.compute_prefill_us(0, call.prompt_tokens) / 1e6
+            awaits_context = has_store and self.now - call.wait_started_at < recompute_s
+            if awaits_context or not self._list_idle_engines(call):
                 self._queued_calls[call] = None
             elif idle_since is None:
                 self._queued_calls[call] = self.now
@@ -211,7 +245,7 @@ def main(first_seed, seed_count):
     counts = Counter()
     for seed in range(first_seed, first_seed + seed_count):
         try:
-            counts += RandomFleet(seed).run()
+            counts += RandomFleet(seed, is_extended=True).run()
         except Exception:
             print(f"seed {seed} failed:\n{traceback.format_exc(limit=-1)}", flush=True)
             counts["failed_seeds"] += 1

@@ -137,11 +137,11 @@ def test_reservations_count_before_their_programs_arrive():
     assert policy.check_admission("batch", False, 0, is_batch=True) is not None
 
 
-def test_published_bound_covers_the_slots_of_batch_programs():
+def test_admitted_batch_programs_do_not_raise_the_published_bound():
     fleet = PlasFleet(1)
     bound_s = fleet.policy.get_worst_case_bound_s()
-    call_count = len(admit_batch_programs(fleet, 100))
-    assert fleet.policy.get_worst_case_bound_s() >= bound_s + 0.5 * call_count
+    assert len(admit_batch_programs(fleet, 100)) > 100
+    assert fleet.policy.get_worst_case_bound_s() == bound_s
 
 
 @pytest.mark.parametrize(

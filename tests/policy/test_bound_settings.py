@@ -4,6 +4,7 @@ import pytest
 
 from plas.bench.checker.configured_bound import ConfiguredBound
 from plas.bench.history import Bounds
+from plas.policy.slots import count_slots
 from plas.protocol.settings import Limits
 from tests.policy.policy_harness import Fleet
 from tests.scheduler.shard_harness import Harness
@@ -40,6 +41,9 @@ def test_checker_computes_the_same_bound():
 @pytest.mark.parametrize("prompt_tokens", [100, Limits().context_tokens])
 def test_checker_adds_the_slots_of_batch_programs(prompt_tokens):
     policy = Harness(promotion_threshold_s=120).shard.pools.first.policy
+    for _ in range(Limits().active_programs_per_engine):
+        policy._slots.add_program("tenant", 1.0)
+    policy._slots.add_slots("tenant", count_slots(Limits().context_tokens))
     for _ in range(Limits().active_programs_per_engine // 2):
         policy._slots.add_program("tenant", 1.0, is_batch=True)
     bounds = Bounds(time_scale=1, progress_bound_s=240, grant_us=1, promotion_threshold_s=120)

@@ -7,11 +7,18 @@ from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.engines import EngineStatus
 from plas.protocol.segments import pack_segment
 from tests.policy.policy_harness import PlasFleet
+from tests.policy.random_fleet import RandomFleet
 from tests.policy.test_deadlines import COMPLETED, LOCAL, StoreFleet
 
 
 def list_reserved(fleet):
     return [engine for engine in fleet.engines if engine.policy_state.is_reserved]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_mixed_fleet_neither_delays_nor_rejects_a_call_beside_an_idle_engine(seed):
+    counts = RandomFleet(seed, is_extended=True).run()
+    assert all(counts[name] for name in ("FOREGROUND", "BATCH", "restricted", "timed_out"))
 
 
 @pytest.mark.parametrize("message_count", [1, 200])

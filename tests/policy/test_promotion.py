@@ -18,9 +18,9 @@ COMPLETED = Finished(0, 0, 1000, 0, 64, "completed", "", b"", "stop", 0, 0, 0, 0
 ABORTED = Finished(0, 0, 1000, 0, 0, "aborted", "", b"", "stop", 0, 0, 0, 0)
 
 
-def build_blocked_fleet(engine_count=1, limits=None):
+def build_blocked_fleet(engine_count=1, limits=None, **settings):
     """Return a fleet whose background calls leave the queue by promotion only."""
-    fleet = PlasFleet(0, limits, restore_watermark=1e-9)
+    fleet = PlasFleet(0, limits, restore_watermark=1e-9, **settings)
     for index in range(engine_count):
         fleet.engines.append(fleet.add_engine(index, ENGINE_PRESETS["small-cache"]))
         fleet.submit_call(f"blocker-{index}", 100)
@@ -143,8 +143,8 @@ def test_lost_promoted_call_keeps_its_position():
 
 
 def test_bound_counts_the_programs_of_lost_engines():
-    fleet = build_blocked_fleet(3, Limits(active_programs_per_engine=100))
-    for index in range(147):  # Each takes two slots.
+    fleet = build_blocked_fleet(4, Limits(active_programs_per_engine=100))
+    for index in range(196):  # Each takes two slots.
         fleet.submit_call(f"p{index}", 60_000, service_us=LONG_PROGRAM_US)
     bound_s = fleet.policy.get_worst_case_bound_s(60_000)
     for engine in fleet.engines[1:]:

@@ -9,6 +9,7 @@ from plas.bench.simulator.settings import SimulationSettings
 from plas.bench.simulator.shard import ShardSimulation
 from plas.bench.workload import WorkloadCall, WorkloadProgram, write_workload
 from plas.engine.simulated.context_store import ContextStore
+from plas.policy.deadlines import DeadlinePlacement
 from plas.protocol.cost_model import HOST_TIER_PRESETS
 
 
@@ -56,12 +57,24 @@ def test_policy_relies_on_no_store_that_is_absent_or_local(tmp_path, preset):
     assert not any(run_simulation(create_simulation(tmp_path, preset, rate=0.15))[1])
 
 
-def test_policy_finds_local_tiers_and_then_keeps_conversations_on_their_servers(tmp_path):
+def test_policy_finds_local_tiers_and_then_moves_conversations_only_to_idle_servers(
+    tmp_path, monkeypatch
+):
+    select_idle, moved_ids = DeadlinePlacement.select_idle, set()
+
+    def record_move(placement, call, *arguments):
+        if (load := select_idle(placement, call, *arguments)) is not None:
+            moved_ids.add(call.program.program_id)
+        return load
+
+    monkeypatch.setattr(DeadlinePlacement, "select_idle", record_move)
     simulation = create_simulation(tmp_path, "tiered-cache", rate=0.4)
     outcomes = run_simulation(simulation)[0]
     assert simulation.shard.pools.first.policy._placement.has_store
     late = [item for item in outcomes if item.arrival_s > 200]
-    assert all(item.prefill_tokens == item.minimum_prefill_tokens for item in late)
+    recomputed_ids = {x.program_id for x in late if x.prefill_tokens > x.minimum_prefill_tokens}
+    assert recomputed_ids <= moved_ids
+    assert len(recomputed_ids) < len(late) / 20
 
 
 def test_policy_stops_relying_on_a_store_that_is_slower_than_a_recompute(tmp_path, monkeypatch):

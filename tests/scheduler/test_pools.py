@@ -5,6 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from plas.gateway.operations.cluster_status import build_model_status
 from plas.policy.interface import Rejection
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch, EngineFailed
@@ -157,11 +158,18 @@ def test_call_to_another_model_is_no_way_into_an_overloaded_one(harness):
     assert harness.run_call("c0", "small") == "small"
     assert harness.call("c1", "large").code == "shard_at_capacity"
     harness.program_id = "next"
-    rejection = harness.call("c0", "small")
+    rejection = harness.call("c0", "large")
     assert (rejection.code, "'large'" in rejection.message) == ("program_rejected", True)
     assert [pool.load.state for pool in harness.get_stats().pools] == ["overloaded", "serving"]
-    harness.advance(1000, *harness.hosts.values())
+
+
+def test_overload_of_a_linked_model_rejects_only_the_calls_for_it(harness):
+    harness.run_call("c0", "small")
+    harness.run_call("c1", "large")
+    harness.overload("large")
+    harness.program_id = "next"
     assert harness.run_call("c0", "small") == "small"
+    assert harness.call("c1", "large").code == "shard_at_capacity"
 
 
 def test_takeover_is_no_way_into_an_overloaded_model(harness):
@@ -284,3 +292,12 @@ def test_server_that_restarts_with_another_model_gets_only_calls_of_that_one(
 def test_dispatch_names_the_model_that_an_alias_has_selected(harness):
     harness.call("c0", "agent")
     assert [dispatch.model for dispatch in harness.host.take_commands(Dispatch)] == ["large"]
+
+
+def test_each_model_has_its_own_progress_bound(harness):
+    bounds_s = [pool.worst_case_bound_s for pool in harness.get_stats().pools]
+    harness.add_host(model="small", speed=0.5)
+    harness.advance(2, *harness.hosts.values())
+    models = [ModelEntry(name) for name in ("large", "small")]
+    large, small = (build_model_status(model, [harness.get_stats()], 1.0) for model in models)
+    assert (large.worst_case_bound_s, small.worst_case_bound_s > bounds_s[1]) == (bounds_s[0], True)

@@ -39,7 +39,7 @@ class BatchAdmission:
         limit = MAX_QUEUE_LOAD * (1 - interactive.queue_load / MIN_QUEUE_LOAD)
         free_load = limit - interactive.compute_queue_load(backlog_us)
         has_capacity = interactive.compute_queue_load(own_us) < FREE_BACKLOG_RATIO * free_load
-        pending_count = self._pending_counts.total()
+        pending_count = self.count_pending_programs()
         queued_count = pending_count + sum(t.queued_young_count for t in tenants.values())
         startable_count = sum(map(Tenant.count_startable_calls, tenants.values()))
         min_count = MIN_QUEUED_COUNT * max(self._slots.batch_engine_count, 1)
@@ -48,6 +48,9 @@ class BatchAdmission:
         if has_capacity and not is_paused and self._slots.has_batch_slot(name, pending_count):
             return None
         return Rejection("batch_capacity", RETRY_AFTER_S)
+
+    def count_pending_programs(self) -> int:
+        return self._pending_counts.total()
 
     def record_admission(self, name: str) -> None:
         self._pending_counts[name] += 1

@@ -1,6 +1,7 @@
 """Gives each runnable call its priority, and binds it to an engine at once or from the queue."""
 
 import math
+from functools import cache
 
 import msgspec
 
@@ -143,7 +144,7 @@ class CallBinder:
         for priority_class in filter(self._queue.has_calls, PriorityClass):
             if not (max_count := max_count - self._serve_queue(priority_class, max_count, now)):
                 return False
-        return self._can_move()
+        return self._fill_idle_engines(max_count, now) and self._can_move()
 
     def handle_incomplete_attempt(
         self, call: OpenCall, report: Finished | None, now: float
@@ -214,16 +215,65 @@ class CallBinder:
                 restriction = self._spare_placement.get_restriction(call, cached)
                 self._queue.update_restriction(call, restriction)
 
+    def _promote_calls(self, threshold_s: float, now: float) -> None:
+        """A call of a flooding tenant delays nobody if it has an idle engine to itself."""
+        pool, claimed_loads = self._pool, set[EngineLoad]()
+        list_idle = cache(pool.list_idle)
+
+        def delays_others(call: OpenCall) -> bool:
+            if not self._monitor.admission.delays_others(get_program_state(call.member).tenant):
+                return False
+            members = pool.find_promotion_group(pool.index.get_requirement(call)).members
+            loads = [x for x in list_idle() if x in members and x not in claimed_loads]
+            claimed_loads.update(loads[:1])
+            return not loads
+
+        self._queue.promote_calls(threshold_s, delays_others, now)
+
+    def _fill_idle_engines(self, max_count: int, now: float) -> bool:
+        """Give each idle engine a queued call, whichever rule of placement has kept them apart.
+
+        Return false if it has stopped after `max_count` calls.
+        """
+        if self._queue.is_empty():
+            return True
+        idle_loads = self._pool.list_idle()
+        for _ in range(max_count):
+            if not idle_loads or (match := self._match_idle_engine(idle_loads, now)) is None:
+                return True
+            call, load, cached = match
+            idle_loads.remove(load)
+            entry = self._queue.remove_call(call)
+            priority = self._update_priority(call, entry.priority_class, now)
+            self._bind_call(call, load, cached, priority, now)
+        return False
+
+    def _match_idle_engine(
+        self, idle_loads: list[EngineLoad], now: float
+    ) -> tuple[OpenCall, EngineLoad, EngineLoad | None] | None:
+        """Return the first call for one of `idle_loads`, that engine, and the call's cached one."""
+        for call in self._queue.iterate_first_calls():
+            if loads := self._pool.filter_usable(call, idle_loads):
+                cached = self._contexts.find_cached_engine(call, get_program_state(call.member))
+                if (load := self.placement.select_idle(call, cached, loads, now)) is not None:
+                    return call, load, cached
+        return None
+
     def _serve_promotions(self, now: float) -> None:
         """Give each engine promoted calls as fast as it serves them in the worst case."""
-        promotions = self._promotions
-        threshold_s = self._settings.promotion_threshold_s
-        self._queue.promote_calls(threshold_s, self._monitor.admission.delays_others, now)
+        promotions, waits = self._promotions, self._promotions.compute_waits()
+        self._promote_calls(waits.threshold_s, now)
         if not promotions:
             return
+        paced_s = self._overdue_wait_s - self._settings.promotion_threshold_s
         free_before = now + DISPATCH_WINDOW_S
+        for load in self._pool.list_idle():
+            if (
+                load.handle.share.shard_count == 1
+            ):  # Its promoted calls have cost less than assumed.
+                load.promotions_end_at = now
         free_loads = {load for load in self._pool.loads if load.promotions_end_at < free_before}
-        while (selection := promotions.select_call(free_loads, now)) is not None:
+        while (selection := promotions.select_call(free_loads, waits, now)) is not None:
             call, cost_s = selection
             state = get_program_state(call.member)
             cached = self._contexts.find_cached_engine(call, state)
@@ -235,7 +285,8 @@ class CallBinder:
             state.promoted_at = now
             entry = self._queue.remove_call(call)
             priority = self._update_priority(call, entry.priority_class, now)
-            overdue_in_s = max(call.wait_started_at + self._overdue_wait_s - now, 0.0)
+            late_s = max(now - call.wait_started_at - waits.threshold_s, 0.0)
+            overdue_in_s = max(paced_s - late_s, 0.0)
             priority = msgspec.structs.replace(priority, overdue_in_s=overdue_in_s)
             # The grant covers a cold prefill, so that the call never waits for another one.
             self._bind_call(call, load, None, priority, now)

@@ -1,7 +1,7 @@
 """The shard's queue of calls that are not bound to an engine yet."""
 
 import math
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterator
 from itertools import chain
 
 import msgspec
@@ -162,6 +162,9 @@ class CallQueue:
     def has_calls(self, priority_class: PriorityClass) -> bool:
         return bool(self._heaps.get(priority_class) or self._spare_queues.get(priority_class))
 
+    def is_empty(self) -> bool:
+        return not (self.call_count or any(self._spare_queues.values()))
+
     def count_foreground_calls(self, max_key: float) -> int:
         return sum(heap.count_items(max_key) for heap in self._heaps[FOREGROUND].heaps.values())
 
@@ -201,13 +204,22 @@ class CallQueue:
             return spare_queue.get_first(skipped)
         return self._heaps[priority_class].peek(skipped)
 
+    def iterate_first_calls(self) -> Iterator[OpenCall]:
+        """Yield the skipped calls, and then the first call of each class and restriction."""
+        yield from self._skipped
+        for priority_class in PriorityClass:
+            restrictions: set[Restriction] = set()
+            while (call := self.get_first(priority_class, restrictions)) is not None:
+                yield call
+                restrictions.add(_get_entry(call).restriction)
+
     def promote_calls(
-        self, threshold_s: float, delays_others: Callable[[Tenant], bool], now: float
+        self, threshold_s: float, delays_others: Callable[[OpenCall], bool], now: float
     ) -> None:
         """Pass the calls that have waited for `threshold_s` to the promotion queue.
 
-        While its tenant `delays_others`, a program gets one call per `threshold_s`, or more up to
-        the cost of one slot. Its fan-outs could otherwise take the whole fleet at top priority.
+        While its next call `delays_others`, a program gets one call per `threshold_s`, or more up
+        to the cost of one slot. Its fan-outs could otherwise take the whole fleet at top priority.
         """
         while (call := self._not_promoted.peek(now - threshold_s)) is not None:
             self._not_promoted.discard(call)
@@ -217,9 +229,11 @@ class CallQueue:
         while (held := self._held_programs.peek(now)) is not None:
             calls = self._held_calls[held]
             while (call := calls.peek()) is not None and (
-                held.next_promotion_at <= now or not delays_others(held.tenant)
+                min(held.next_promotion_at, held.promotion_queued_at + threshold_s) <= now
+                or not delays_others(call)
             ):
                 calls.discard(call)
+                held.promotion_queued_at = now
                 share = min(_get_entry(call).cost_us / 1e6 / self._promotions.costs.slot_cost_s, 1)
                 held.next_promotion_at = min(max(held.next_promotion_at, now - threshold_s), now)
                 held.next_promotion_at += share * threshold_s

@@ -56,6 +56,8 @@ class ProgramState(msgspec.Struct, gc=False, eq=False):
     call_count: int = 0
     """Its queued and bound calls."""
     bound_count: int = 0
+    held_call_count: int = 0
+    """Its runnable calls that have slots, and that the shard has not queued yet."""
     max_slot_count: float = 1.0
     """The slots of its largest context since it last had no open call."""
     restricted_slots: dict[Requirement, float] = {}
@@ -63,6 +65,8 @@ class ProgramState(msgspec.Struct, gc=False, eq=False):
     young_counted_at: float = -math.inf
     """When it was last added to its tenant's `young_program_count`."""
     promoted_at: float = -math.inf
+    promotion_queued_at: float = -math.inf
+    """When one of its calls last entered the promotion queue."""
     next_promotion_at: float = -math.inf
     abandoned_call_id: str = ""
     """The latest call whose context the program has abandoned."""
@@ -79,6 +83,9 @@ class ProgramState(msgspec.Struct, gc=False, eq=False):
     """The prompt of its latest bound call, until another model continues that conversation."""
     held_tokens: int = 0
     """The `context_tokens` that other models had cached when its latest call arrived."""
+
+    def has_slots(self) -> bool:
+        return self.call_count + self.held_call_count > 0
 
     def deactivate(self) -> None:
         """Stop counting its idle context as load."""

@@ -193,6 +193,19 @@ class DeadlinePlacement(Placement):
                 best, best_cost = load, cost
         return best
 
+    def select_idle(
+        self, call: OpenCall, cached: EngineLoad | None, loads: list[EngineLoad], now: float
+    ) -> EngineLoad | None:
+        """A call waits for its context on a busy server for as long as the recompute would take."""
+        load = super().select_idle(call, cached, loads, now)
+        assert load is not None
+        copies, stored = self.find_copies(call, cached, now)
+        copies = {x: copies[x] for x in self._pool.filter_usable(call, copies)}
+        most_tokens = self._store.count_cached_tokens(copies, stored, now)
+        cached_tokens = min(self._store.predict_start(load, copies, stored, now)[0], most_tokens)
+        recompute_s = load.predict_prefill_s(cached_tokens, most_tokens)
+        return load if now - call.wait_started_at >= recompute_s else None
+
     def find_copies(
         self, call: OpenCall, cached: EngineLoad | None, now: float
     ) -> tuple[Copies, Copy | None]:

@@ -7,6 +7,7 @@ visits no engine. journal/eligibility.md has the reasons for the rules.
 import math
 from bisect import bisect_left
 from collections.abc import Iterable
+from operator import attrgetter
 from typing import Generic, NamedTuple, Protocol, TypeVar
 
 from plas.policy.views import OpenCall
@@ -22,6 +23,8 @@ MAX_OVERFLOW_COUNT = 8
 """After overflows on this many servers without a stated context, all such servers are too short."""
 MAX_CACHED_COUNT = 4096
 """An index forgets its groups beyond this many, because calls can avoid any set of engines."""
+SLOW_SPEED_RATIO = 0.25
+"""A slow engine has less than this ratio of the mean speed of all faster ones."""
 
 
 class Engine(Protocol):
@@ -93,6 +96,26 @@ def _collect_lengths(
     return {(name, tokens) for _, tokens, variants in offers for name in ("", *variants)}
 
 
+def list_fast_engines(engines: list[EngineT]) -> list[EngineT]:
+    """Omit the slow engines, except those that can take a call which no fast one can."""
+    by_speed = sorted(engines, key=attrgetter("spec.speed"))
+    slow_count, faster_speed = 0, sum(engine.spec.speed for engine in engines)
+    for index, engine in enumerate(by_speed[:-1], 1):
+        faster_speed -= engine.spec.speed
+        if engine.spec.speed * (len(engines) - index) >= SLOW_SPEED_RATIO * faster_speed:
+            break
+        slow_count = index
+    if not slow_count:
+        return engines
+    fast_lengths = dict(sorted(_collect_lengths(_list_offers(by_speed[slow_count:]))))
+    omitted_engines = {
+        engine
+        for engine, tokens, variants in _list_offers(by_speed[:slow_count])
+        if all(fast_lengths.get(name, 0) >= tokens for name in ("", *variants))
+    }
+    return [engine for engine in engines if engine not in omitted_engines]
+
+
 class EngineGroup(Generic[EngineT]):
     """The engines that meet a requirement. It is empty only if the model has no engine."""
 
@@ -129,6 +152,15 @@ class EngineIndex(Generic[EngineT]):
         """Return whether each engine can take every call within `limit_tokens`."""
         lengths = self.all.context_lengths
         return self._has_equal_variants and (len(lengths) <= 1 or lengths[0] >= limit_tokens)
+
+    def list_specialized_engines(self) -> list[EngineT]:
+        """Return the engines that can take a call which some other engine cannot."""
+        common_variants = set.intersection(*(set(offer[2]) for offer in self._offers))
+        return [
+            engine
+            for engine, tokens, variants in self._offers
+            if tokens > self.all.context_lengths[0] or not common_variants.issuperset(variants)
+        ]
 
     def has_new_context_length(self, earlier: "EngineIndex[EngineT]") -> bool:
         """Return whether a requirement from `earlier` can be higher than its call now needs."""

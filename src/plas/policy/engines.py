@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterable, Iterator
 from functools import cached_property
 from operator import attrgetter, mul
 from typing import NamedTuple
@@ -11,7 +11,13 @@ from typing import NamedTuple
 import msgspec
 
 from plas.policy.batching import is_long_stream
-from plas.policy.eligibility import NO_REQUIREMENT, EngineGroup, EngineIndex, Requirement
+from plas.policy.eligibility import (
+    NO_REQUIREMENT,
+    EngineGroup,
+    EngineIndex,
+    Requirement,
+    list_fast_engines,
+)
 from plas.policy.slack import EngineSlack
 from plas.policy.views import EngineHandle, OpenCall
 from plas.protocol.cost_model import ENGINE_PRESETS, PS_PER_S
@@ -198,6 +204,10 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
     def count_own_calls(self) -> int:
         return self.call_count - self.other_call_count
 
+    def is_idle(self) -> bool:
+        """Return whether it has no call of any class or shard."""
+        return not (self.call_count or self.spare_call_count)
+
     def has_free_slot(self) -> bool:
         """Return whether some call can start, if need be in place of one with a lower priority."""
         return self.spec.can_preempt or self.call_count - self.excluded_count < self.slot_count
@@ -226,6 +236,7 @@ class EnginePool:
         self.added_loads: list[EngineLoad] = []
         self.by_name: dict[str, EngineLoad] = {}
         self._last_index: EngineIndex[EngineLoad] = EngineIndex()
+        self._last_fast_index = self._last_index
         self.reserved: list[EngineLoad] = []
         """Those with `is_reserved`."""
         self.least_loaded: EngineLoad | None = None
@@ -243,6 +254,14 @@ class EnginePool:
         """A change of `loads` discards it, so the engines of a lost host share one update."""
         self._last_index = self._last_index.update_engines(self.loads)
         return self._last_index
+
+    @cached_property
+    def fast_index(self) -> EngineIndex[EngineLoad]:
+        """The engines that get promoted calls, and that the slots and the progress bound count."""
+        if len(loads := list_fast_engines(self.loads)) == len(self.loads):
+            return self.index
+        self._last_fast_index = self._last_fast_index.update_engines(loads)
+        return self._last_fast_index
 
     @staticmethod
     def get_load(engine: EngineHandle) -> EngineLoad:
@@ -262,7 +281,7 @@ class EnginePool:
             engine.policy_state = None
             load.is_usable = False
             (self.added_loads if load in self.added_loads else self.loads).remove(load)
-            vars(self).pop("index", None)
+            self._discard_indexes()
             self._count_exclusions(load.excluded_tenants, ())
             self.reserved = [item for item in self.reserved if item is not load]
             self.update_least_loaded()
@@ -298,7 +317,7 @@ class EnginePool:
         call_count = self.call_count + self.batch_call_count
         waits_s = (
             load.blocked_s * math.ceil(call_count / (load.fraction * load.slot_count))
-            for load in self.loads
+            for load in self.fast_index.all.engines
         )
         return max(waits_s, default=0.0)
 
@@ -317,6 +336,22 @@ class EnginePool:
 
     def list_eligible(self, call: OpenCall) -> list[EngineLoad]:
         return self.index.find_group(call).engines
+
+    def filter_usable(self, call: OpenCall, loads: Iterable[EngineLoad]) -> list[EngineLoad]:
+        """Return those of `loads` that are eligible for `call`, and do not exclude it."""
+        members = self.index.find_group(call).members
+        return [load for load in loads if load in members and not load.excludes_call(call)]
+
+    def list_idle(self) -> list[EngineLoad]:
+        return list(filter(EngineLoad.is_idle, self.loads))
+
+    def find_promotion_group(self, requirement: Requirement) -> EngineGroup[EngineLoad]:
+        """Return the fast engines that meet `requirement`, or all such if those have failed it."""
+        group, fast_group = (
+            self.index.get_group(requirement),
+            self.fast_index.get_group(requirement),
+        )
+        return fast_group if fast_group.engines[0] in group.members else group
 
     def avoids_reserve(self, call: OpenCall) -> bool:
         """Return whether `call` has enough other engines to leave the reserved ones alone."""
@@ -368,13 +403,17 @@ class EnginePool:
             self.loads.sort(
                 key=lambda load: next(counters[load.handle.incarnation]) * load.spec.is_server
             )
-        vars(self).pop("index", None)
+        self._discard_indexes()
         specs = [load.spec for load in self.loads]
         measured_specs = [spec for spec in specs if spec.confidence] or specs
         self._measured_terms = list(map(_compute_step_terms, measured_specs))
         fastest_terms = tuple(map(min, zip(*self._measured_terms, strict=True)))
         for load in self.loads:
             load.estimate_terms(fastest_terms)
+
+    def _discard_indexes(self) -> None:
+        for name in ("index", "fast_index"):
+            vars(self).pop(name, None)
 
     def _count_exclusions(self, removed: tuple[str, ...], added: tuple[str, ...]) -> None:
         counts = self._exclusion_counts

@@ -101,6 +101,12 @@ class Policy(Protocol):
     def remove_program(self, program: Program, member: PoolMember, now: float) -> None:
         """The program finished or went idle. It has no queued or bound call."""
 
+    def reserve_slots(self, call: OpenCall) -> None:
+        """The shard holds the runnable call during a burst, and admission must count it."""
+
+    def cancel_reservation(self, call: OpenCall) -> None:
+        """The shard no longer holds the call. It need not have a reservation."""
+
     def enqueue_call(self, call: OpenCall, now: float) -> None:
         """The call is runnable. The policy calls `start_attempt` for it, now or later."""
 

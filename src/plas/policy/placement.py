@@ -159,11 +159,20 @@ class Placement:
         self, call: OpenCall, cached: EngineLoad | None, loads: Container[EngineLoad]
     ) -> EngineLoad:
         """Choose among `loads`, of which at least one must be eligible."""
-        free_loads = [load for load in self._pool.list_eligible(call) if load in loads]
+        group = self._pool.find_promotion_group(self._pool.index.get_requirement(call))
+        free_loads = [load for load in group.engines if load in loads]
         free_loads = [load for load in free_loads if not load.blocked_s] or free_loads
         if cached is not None and cached in free_loads and not self.can_move_contexts:
             return cached
         return min(free_loads, key=_rank_for_promotion)
+
+    def select_idle(
+        self, call: OpenCall, cached: EngineLoad | None, loads: list[EngineLoad], now: float
+    ) -> EngineLoad | None:
+        """Choose among the idle `loads` for a queued call. None says that it gains by waiting."""
+        return min(
+            loads, key=lambda x: (x.handle.has_slow_link, x is not cached, x.is_reserved, x.step_s)
+        )
 
     def update_engines(self, now: float) -> None:
         """Called after each change of the engines, and every few seconds."""

@@ -21,7 +21,7 @@ from plas.policy.contexts import (
     leave_other_models,
 )
 from plas.policy.deadlines import DeadlinePlacement
-from plas.policy.engines import ASSUMED_SPEC, EnginePool
+from plas.policy.engines import ASSUMED_SPEC, EngineLoad, EnginePool
 from plas.policy.interface import Dispatcher, Rejection
 from plas.policy.load_monitor import LoadMonitor
 from plas.policy.migration import plan_returns
@@ -90,6 +90,7 @@ class PlasPolicy:
         self._configure(Placement)
         self._next_schedule_at = self._next_returns_at = -math.inf
         self._claimed_counts = 0.0, 0.0
+        self._held_calls: set[OpenCall] = set()
 
     def add_engine(self, engine: EngineHandle, now: float) -> None:
         self._pool.add_engine(engine)
@@ -158,8 +159,12 @@ class PlasPolicy:
         has_slots = call is None or self._restricted_slots.has_slots(call, FREE_SLOT_RATIO / 2)
         if is_batch:
             is_paused = self._spare_placement.has_interactive_backlog()
-            return self._batch_admission.check_new_program(
+            rejection = self._batch_admission.check_new_program(
                 tenant, is_paused or not has_slots, self._has_unclaimed_engine(call, BATCH)
+            )
+            pending_count = self._batch_admission.count_pending_programs()
+            return (
+                rejection if rejection and self._count_free_engines(call) <= pending_count else None
             )
         state = self._tenants.ensure_tenant(tenant)
         if self._promotions.costs.shard_count > 1:
@@ -167,6 +172,8 @@ class PlasPolicy:
         rejection = self._slots.check_new_program(state, now)
         if not has_slots:
             rejection = rejection or Rejection("active_programs", RETRY_AFTER_S)
+        if rejection and self._count_free_engines(call):
+            return None
         if not (
             rejection or self._has_idle_engine(call) or self._has_unclaimed_engine(call, EXCESS)
         ):
@@ -193,19 +200,22 @@ class PlasPolicy:
         is_batch: bool = False,
         call: OpenCall | None = None,
     ) -> float | None:
-        if call is not None and not self._restricted_slots.has_slots(call, FREE_SLOT_RATIO):
-            return RETRY_AFTER_S
         state = None if member.policy_state is None else get_program_state(member)
-        if state is None or not state.call_count:
+        has_slots = call is None or self._restricted_slots.has_slots(call, FREE_SLOT_RATIO)
+        slot_count = 0.0
+        if state is None or not state.has_slots():
             if state is not None and not member.open_call_count:
                 state.max_slot_count = 1.0
-            return self._slots.check_call(member.tenant, is_batch)
-        slot_count = count_slots(min(prompt_tokens, self._limits.context_tokens))
-        if slot_count <= state.max_slot_count:
-            return None
-        if (retry_after_s := self._slots.check_call(member.tenant, is_batch)) is None:
+            has_slots &= self._slots.check_call(member.tenant, is_batch) is None
+        else:
+            slot_count = count_slots(min(prompt_tokens, self._limits.context_tokens))
+            if slot_count > state.max_slot_count:
+                has_slots &= self._slots.check_call(member.tenant, is_batch) is None
+        if not (has_slots or self._count_free_engines(call)):
+            return RETRY_AFTER_S
+        if slot_count:
             self._raise_slots(member, slot_count)  # The call can wait for its dependencies.
-        return retry_after_s
+        return None
 
     def add_program(self, program: Program, member: PoolMember, now: float) -> None:
         tenants = self._monitor.batch_tenants if program.record.is_batch else self._tenants
@@ -225,6 +235,19 @@ class PlasPolicy:
             member, self._contexts.remove_program(program, member), state.prefix
         )
 
+    def reserve_slots(self, call: OpenCall) -> None:
+        state = get_program_state(call.member)
+        self._take_slots(call, state)
+        state.held_call_count += 1
+        self._held_calls.add(call)
+
+    def cancel_reservation(self, call: OpenCall) -> None:
+        if call in self._held_calls:
+            self._held_calls.remove(call)
+            state = get_program_state(call.member)
+            state.held_call_count -= 1
+            self._free_slots(call.member, state)
+
     def enqueue_call(self, call: OpenCall, now: float) -> None:
         if self._binder.place_arrival(call, self._add_call(call), now):
             self._next_schedule_at = now
@@ -239,9 +262,7 @@ class PlasPolicy:
         state = get_program_state(member)
         state.call_count -= 1
         self._pool.count_call(call, -1)
-        if not state.call_count:
-            self._slots.remove_program(member.tenant, state.max_slot_count, state.is_batch)
-            self._restricted_slots.remove_program(state)
+        self._free_slots(member, state)
         if engine is None:
             self._queue.remove_call(call)
             state.next_promotion_at = min(state.next_promotion_at, now)
@@ -289,7 +310,7 @@ class PlasPolicy:
 
     def get_worst_case_bound_s(self, prompt_tokens: int | None = None) -> float:
         prompt_tokens = prompt_tokens or self._limits.context_tokens
-        self._slots.restricted_slots_per_speed = self._restricted_slots.compute_slots_per_speed()
+        self._slots.restricted = self._restricted_slots.compute_load()
         bound_s = self._promotions.costs.compute_bound_s(self._settings, self._slots, prompt_tokens)
         return bound_s + self._pool.bound_slot_wait_s()
 
@@ -326,7 +347,7 @@ class PlasPolicy:
         self._spare_placement.set_parameters(parameters, placement_type.has_store)
 
     def _build_costs(self) -> PromotionCosts:
-        specs = [load.spec for load in self._pool.loads] or [ASSUMED_SPEC]
+        specs = [load.spec for load in self._pool.fast_index.all.engines] or [ASSUMED_SPEC]
         return PromotionCosts(specs, self._limits.context_tokens, self._settings.parameters)
 
     def _record_engine_change(self, now: float) -> None:
@@ -354,7 +375,7 @@ class PlasPolicy:
         self._next_schedule_at = now
 
     def _apply_shares(self) -> None:
-        shares = [load.handle.share for load in self._pool.loads]
+        shares = [load.handle.share for load in self._pool.fast_index.all.engines]
         self._slots.apply_shares(shares)
         self._promotions.costs.apply_shares(shares or [WHOLE_ENGINE])
         # The batch programs of other shards take nothing from interactive programs.
@@ -378,22 +399,39 @@ class PlasPolicy:
 
     def _has_idle_engine(self, call: OpenCall | None) -> bool:
         return call is not None and any(
-            self._pool.is_open_to(call, load)
+            load.is_idle() and not load.excludes_call(call)
             for load in self._pool.list_eligible(call)
-            if not (load.call_count or load.spare_call_count)
         )
+
+    def _count_free_engines(self, call: OpenCall | None) -> int:
+        """Count the idle engines on which `call` could start now, and which no queued call can use.
+
+        No limit rejects a call that has one. It takes that engine, so the excess stays small.
+        """
+        if call is None or self._held_calls or not self._has_idle_engine(call):
+            return 0
+        record, pool = call.record, self._pool
+        if any(item in call.program.open_calls for item in (record.parent, *record.depends_on)):
+            return 0
+        return len(self._filter_unclaimed(pool.filter_usable(call, pool.list_idle()), BATCH))
+
+    def _filter_unclaimed(
+        self, loads: list[EngineLoad], last_class: PriorityClass
+    ) -> list[EngineLoad]:
+        """Return those of `loads` that no promoted call, and none up to `last_class`, waits for."""
+        for requirement in self._queue.list_requirements(last_class):
+            members = self._pool.index.get_group(requirement).members
+            loads = [load for load in loads if load not in members]
+        return loads
 
     def _has_unclaimed_engine(self, call: OpenCall | None, last_class: PriorityClass) -> bool:
         """Return whether calls up to `last_class` wait, but none for an engine that fits `call`."""
         pool = self._pool
         if call is None or pool.index.is_uniform(self._limits.context_tokens):
             return False
-        if not (requirements := self._queue.list_requirements(last_class)):
+        if not self._queue.list_requirements(last_class):
             return False
-        loads = pool.list_eligible(call)
-        for requirement in requirements:
-            members = pool.index.get_group(requirement).members
-            loads = [load for load in loads if load not in members]
+        loads = self._filter_unclaimed(pool.list_eligible(call), last_class)
         return any(
             load.call_count < load.slot_count
             and load.context_tokens * load.token_share < self._parameters.pause_watermark
@@ -402,7 +440,7 @@ class PlasPolicy:
         )
 
     def _count_engines(self) -> float:
-        return sum(load.fraction for load in self._pool.loads) or 1.0
+        return sum(load.fraction for load in self._pool.fast_index.all.engines) or 1.0
 
     def _raise_slots(self, member: PoolMember, slot_count: float) -> None:
         """Make `member`, which has a queued or bound call, take at least `slot_count` slots."""
@@ -416,16 +454,25 @@ class PlasPolicy:
         self._contexts.deactivate(state)
         if len(call.program.members) > 1:
             state.held_tokens = leave_other_models(call)
-        if not state.call_count:
-            if state.last_load is None and not call.parent_tokens:
-                self._contexts.record_first_call(call, state)
-            self._slots.add_program(call.member.tenant, state.max_slot_count, state.is_batch)
+        if not state.call_count and state.last_load is None and not call.parent_tokens:
+            self._contexts.record_first_call(call, state)
+        self._take_slots(call, state)
         state.call_count += 1
+        self._pool.count_call(call, 1)
+        return state
+
+    def _take_slots(self, call: OpenCall, state: ProgramState) -> None:
+        """`state` must not count `call` yet."""
+        if not state.has_slots():
+            self._slots.add_program(call.member.tenant, state.max_slot_count, state.is_batch)
         if (token_count := call.prompt_tokens + call.record.output_tokens) > SLOT_TOKENS:
             self._raise_slots(call.member, count_slots(token_count))
         self._restricted_slots.add_call(call, state)
-        self._pool.count_call(call, 1)
-        return state
+
+    def _free_slots(self, member: PoolMember, state: ProgramState) -> None:
+        if not state.has_slots():
+            self._slots.remove_program(member.tenant, state.max_slot_count, state.is_batch)
+            self._restricted_slots.remove_program(state)
 
     def _discount_recompute(self, call: OpenCall, engine: EngineHandle, report: Finished) -> None:
         """A recompute is no part of a tenant's share, nor of the demand after a move to here."""
@@ -438,7 +485,7 @@ class PlasPolicy:
 
     def _measure_load(self, now: float) -> None:
         self._batch_admission.expire_admissions()
-        self._slots.restricted_slots_per_speed = self._restricted_slots.compute_slots_per_speed()
+        self._slots.restricted = self._restricted_slots.compute_load()
         self._monitor.measure_load(sum(map(estimate_overflow_us, self._pool.loads)), now)
         if not self._queue.call_count and self._admission.has_light_load():
             self._tenants.clear_pending_service()

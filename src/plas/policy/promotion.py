@@ -5,6 +5,8 @@ docs/scheduling.md has the proof. Costs are seconds on an engine of speed 1.
 
 import math
 from collections.abc import Mapping, Sequence, Set
+from operator import attrgetter
+from typing import NamedTuple
 
 import msgspec
 
@@ -15,7 +17,7 @@ from plas.policy.engines import EngineLoad, EnginePool, get_context_limit
 from plas.policy.heap import KeyedHeap
 from plas.policy.slots import OUTPUT_ALLOWANCE, SLOT_TOKENS, ActiveSlots, count_slots
 from plas.policy.views import OpenCall
-from plas.protocol.cost_model import MAX_STEP_TOKENS, PS_PER_S
+from plas.protocol.cost_model import MAX_STEP_TOKENS, PS_PER_S, CostModel
 from plas.protocol.engines import TRANSFER_TIMEOUT_S, WHOLE_ENGINE, EngineShare, EngineSpec
 from plas.protocol.settings import PolicySettings
 
@@ -32,6 +34,18 @@ MAX_PACED_S = 18.0
 """A promoted prefill is paced for `PACED_DRAIN_SHARE` of the drain time, but at most this long."""
 DISPATCH_WINDOW_S = 2.0
 """An engine gets promoted calls this far ahead. It covers the time between scheduling passes."""
+MIN_THRESHOLD_SHARE = 0.25
+"""Slots beyond those of the bound lower the threshold to no less than this share of its value."""
+
+
+class PromotionWaits(NamedTuple):
+    threshold_s: float
+    """The wait after which a call is promoted."""
+    overtaking_s: float
+    """The wait after which a small call overtakes."""
+    small_call_s: float
+    any_call_s: float
+    """The longest waits until a call leaves the promotion queue."""
 
 
 def compute_overdue_wait_s(settings: PolicySettings) -> float:
@@ -69,6 +83,41 @@ def _get_batch_limits(spec: EngineSpec, parameters: BatchParameters) -> tuple[in
     return min(spec.max_num_seqs, parameters.max_num_seqs), parameters.token_budget
 
 
+class _EngineShape(NamedTuple):
+    """What decides the worst-case costs on an engine, apart from its speed."""
+
+    cost_model: CostModel
+    cache_tokens: int
+    slot_count: int
+    token_budget: int
+    max_tokens: int
+
+    def compute_cost_s(self, prompt_tokens: int) -> float:
+        cost_model, cache_tokens, slot_count, token_budget, max_tokens = self
+        tokens = min(prompt_tokens, max_tokens)
+        work_ps = cost_model.compute_prefill_ps(0, tokens)
+        work_ps += cost_model.compute_decode_ps(tokens, PROMOTION_QUANTUM_TOKENS)
+        # A step without a prefill has a full batch or a full cache, which share its overhead.
+        # The cache is full except for the next call. That call is at most `max_tokens`, and it
+        # waits for at most one quantum, so it can also pay its share twice instead.
+        held_tokens = tokens + 2 * PROMOTION_QUANTUM_TOKENS
+        # A step that spends its token budget has a full batch, or prefills with the rest.
+        batch_size = min(slot_count, token_budget // 2)
+        share = 1 / batch_size + held_tokens / max(cache_tokens - max_tokens, cache_tokens / 2)
+        step_count = math.ceil(tokens / (token_budget - batch_size))
+        step_count += math.ceil(share * PROMOTION_QUANTUM_TOKENS)
+        return work_ps / PS_PER_S + step_count * cost_model.step_overhead_s
+
+    def compute_delay_s(self, shard_count: int) -> float:
+        """Return the time of a largest call per shard, a full batch's quantum, and two steps."""
+        cost_model, tokens = self.cost_model, self.max_tokens
+        step_count = PROMOTION_QUANTUM_TOKENS + 2
+        work_ps = step_count * self.slot_count * cost_model.compute_decode_ps(tokens, 1)
+        work_ps += 2 * cost_model.compute_prefill_ps(tokens, MAX_STEP_TOKENS)
+        residual_s = work_ps / PS_PER_S + step_count * cost_model.step_overhead_s
+        return shard_count * self.compute_cost_s(tokens) + residual_s
+
+
 class PromotionCosts:
     """The worst-case costs and waits of promoted calls on the engines with `specs`."""
 
@@ -81,22 +130,22 @@ class PromotionCosts:
         """`parameters` are those of the `PolicySettings`."""
         batch_parameters = msgspec.convert(parameters, BatchParameters, strict=False)
         self._shapes = {
-            (
+            _EngineShape(
                 s.cost_model,
                 s.cache_tokens,
                 *_get_batch_limits(s, batch_parameters),
                 min(context_tokens, get_context_limit(s)),
-            )
-            for s in specs
+            ): s.speed
+            for s in sorted(specs, key=attrgetter("speed"), reverse=True)
         }
-        self._context_tokens = context_tokens
-        self._min_speed = min(spec.speed for spec in specs)
+        """The lowest speed of an engine with each shape."""
+        self._last_call_slot_count = count_slots(context_tokens)
         self._specs = specs
         self.apply_shares([WHOLE_ENGINE] * len(specs))
         self._small_cost_s = self.compute_cost_s(SMALL_CALL_TOKENS)
         # The cost per slot is highest at one end of the range of sizes, except that
         # `compute_cost_s` rounds two step counts up.
-        sizes = {SLOT_TOKENS, *(shape[-1] for shape in self._shapes)}
+        sizes = {SLOT_TOKENS, *(shape.max_tokens for shape in self._shapes)}
         self.slot_cost_s = max(self.compute_cost_s(size) / count_slots(size) for size in sizes)
         """No call costs more than this per slot."""
         self.slot_cost_s += 2 * max(spec.cost_model.step_overhead_s for spec in specs)
@@ -114,76 +163,77 @@ class PromotionCosts:
 
     def compute_cost_s(self, prompt_tokens: int) -> float:
         """Return the most engine time that a cold prefill and one quantum of output can take."""
-        cost_s = 0.0
-        for cost_model, cache_tokens, slot_count, token_budget, max_tokens in self._shapes:
-            tokens = min(prompt_tokens, max_tokens)
-            work_ps = cost_model.compute_prefill_ps(0, tokens)
-            work_ps += cost_model.compute_decode_ps(tokens, PROMOTION_QUANTUM_TOKENS)
-            # A step without a prefill has a full batch or a full cache, which share its overhead.
-            # The cache is full except for the next call. That call is at most `max_tokens`, and it
-            # waits for at most one quantum, so it can also pay its share twice instead.
-            held_tokens = tokens + 2 * PROMOTION_QUANTUM_TOKENS
-            # A step that spends its token budget has a full batch, or prefills with the rest.
-            batch_size = min(slot_count, token_budget // 2)
-            share = 1 / batch_size + held_tokens / max(cache_tokens - max_tokens, cache_tokens / 2)
-            step_count = math.ceil(tokens / (token_budget - batch_size))
-            step_count += math.ceil(share * PROMOTION_QUANTUM_TOKENS)
-            cost_s = max(cost_s, work_ps / PS_PER_S + step_count * cost_model.step_overhead_s)
-        return cost_s
+        return max(shape.compute_cost_s(prompt_tokens) for shape in self._shapes)
 
-    def compute_overtaking_wait_s(self, threshold_s: float, slots: ActiveSlots) -> float:
-        """Return the wait after which a small call overtakes."""
-        return max(threshold_s, self._compute_small_calls_s(slots) / MAX_OVERTAKING_SHARE)
+    def compute_waits(self, threshold_s: float, slots: ActiveSlots) -> PromotionWaits:
+        """Keep the waits of full interactive slots while more slots than those are in use.
+
+        Promotions then start earlier, by the engine time that the further slots can take.
+        """
+        if self.shard_count > 1:
+            return self._compute_shared_waits(threshold_s, slots)
+        speed, allowed = self.total_speed, slots.restricted.allowed_per_speed
+        all_calls_s = (self._count_allowed_slots(slots) / speed + allowed) * self.slot_cost_s
+        small_calls_s = (slots.get_limit() / speed + allowed) * self._small_cost_s
+        overtaking_s = max(threshold_s, small_calls_s / MAX_OVERTAKING_SHARE)
+        small_call_s = overtaking_s + small_calls_s
+        any_call_s = (threshold_s + all_calls_s) / (1 - small_calls_s / overtaking_s)
+        # The allowance for outputs must remain beside the slots of batch programs.
+        used_count = slots.used_count + min(slots.batch_count, OUTPUT_ALLOWANCE * slots.get_limit())
+        used = slots.restricted.used_per_speed
+        used_all_s = max((used_count / speed + used) * self.slot_cost_s, all_calls_s)
+        used_small_s = max((slots.program_count / speed + used) * self._small_cost_s, small_calls_s)
+        if used_all_s == all_calls_s and used_small_s == small_calls_s:
+            return PromotionWaits(threshold_s, overtaking_s, small_call_s, any_call_s)
+        overtaking_s = small_call_s - used_small_s
+        if overtaking_s < used_small_s / MAX_OVERTAKING_SHARE:
+            overtaking_s = used_small_s / MAX_OVERTAKING_SHARE
+            small_call_s = overtaking_s + used_small_s
+        free_share = 1 - used_small_s / overtaking_s
+        lowered_s = min(any_call_s * free_share - used_all_s, overtaking_s, threshold_s)
+        if lowered_s < MIN_THRESHOLD_SHARE * threshold_s:
+            lowered_s = MIN_THRESHOLD_SHARE * threshold_s
+            any_call_s = (lowered_s + used_all_s) / free_share
+        return PromotionWaits(lowered_s, overtaking_s, small_call_s, any_call_s)
 
     def compute_bound_s(
         self, settings: PolicySettings, slots: ActiveSlots, prompt_tokens: int
     ) -> float:
         """Return the longest wait for a token of a program with calls up to `prompt_tokens`."""
         threshold_s = settings.promotion_threshold_s
-        max_cost_s = self.compute_cost_s(self._context_tokens)
-        all_calls_s = self._compute_slots_per_speed(slots) * self.slot_cost_s
-        # On a fraction of an engine, one earlier call can take as long as all calls do.
-        earlier_call_s = all_calls_s if self.shard_count > 1 else 0.0
-        small_calls_s = self._compute_small_calls_s(slots)
-        overtaking_wait_s = self.compute_overtaking_wait_s(threshold_s, slots)
-        wait_s = max(threshold_s, earlier_call_s) + all_calls_s
-        wait_s /= 1 - small_calls_s / overtaking_wait_s
+        waits = self.compute_waits(threshold_s, slots)
+        wait_s = waits.any_call_s
         if prompt_tokens <= SMALL_CALL_TOKENS:
-            wait_s = min(wait_s, overtaking_wait_s + earlier_call_s + small_calls_s)
+            wait_s = min(wait_s, waits.small_call_s)
         paced_s = max(compute_overdue_wait_s(settings) - threshold_s, TRANSFER_TIMEOUT_S)
-        engine_s = (self.shard_count * max_cost_s + self._compute_residual_s()) / self._min_speed
+        engine_s = max(
+            shape.compute_delay_s(self.shard_count) / speed for shape, speed in self._shapes.items()
+        )
         return wait_s + MIN_ATTEMPT_S + 2 * DISPATCH_WINDOW_S + paced_s + engine_s
 
-    def _compute_slots_per_speed(self, slots: ActiveSlots) -> float:
-        """Return the most slots in use over the engines' speed, with those of restricted calls.
-
-        A fraction follows its shard's slots, so the worst case is that all shards of an engine are
-        full, and have equal fractions.
-        """
+    def _count_allowed_slots(self, slots: ActiveSlots) -> float:
+        """Return the most interactive slots in use, if each shared engine is divided equally."""
         slot_count = (1 + OUTPUT_ALLOWANCE) * slots.get_engine_limit() * self._equal_engine_count
-        slot_count += count_slots(self._context_tokens) + (self.shard_count > 1)
-        slot_count += slots.batch_count + self._other_batch_count
+        return slot_count + self._last_call_slot_count + (self.shard_count > 1)
+
+    def _compute_shared_waits(self, threshold_s: float, slots: ActiveSlots) -> PromotionWaits:
+        """On a fraction of an engine, one earlier call can take as long as all calls do.
+
+        A lower threshold therefore gains nothing. A fraction follows its shard's slots, so the
+        worst case is that all shards of an engine are full, and have equal fractions.
+        """
+        slot_count = self._count_allowed_slots(slots) + slots.batch_count + self._other_batch_count
         slots_per_speed = max(slot_count / self._equal_speed, slots.used_count / self.total_speed)
-        return slots_per_speed + slots.restricted_slots_per_speed
-
-    def _compute_small_calls_s(self, slots: ActiveSlots) -> float:
-        """Return the time of one small call of every program."""
-        count_per_speed = slots.get_max_programs() / self.total_speed
-        count_per_speed += slots.restricted_slots_per_speed
-        if self.shard_count > 1:
-            count_per_speed = self._compute_slots_per_speed(slots)
-        return count_per_speed * self._small_cost_s
-
-    def _compute_residual_s(self) -> float:
-        """Return the longest time of one quantum of a full batch, and of two steps in progress."""
-        residual_s = 0.0
-        step_count = PROMOTION_QUANTUM_TOKENS + 2
-        for cost_model, _, slot_count, _, tokens in self._shapes:
-            work_ps = step_count * slot_count * cost_model.compute_decode_ps(tokens, 1)
-            work_ps += 2 * cost_model.compute_prefill_ps(tokens, MAX_STEP_TOKENS)
-            overhead_s = step_count * cost_model.step_overhead_s
-            residual_s = max(residual_s, work_ps / PS_PER_S + overhead_s)
-        return residual_s
+        slots_per_speed += max(slots.restricted)
+        all_calls_s = slots_per_speed * self.slot_cost_s
+        small_calls_s = slots_per_speed * self._small_cost_s
+        overtaking_s = max(threshold_s, small_calls_s / MAX_OVERTAKING_SHARE)
+        return PromotionWaits(
+            threshold_s,
+            overtaking_s,
+            overtaking_s + all_calls_s + small_calls_s,
+            (max(threshold_s, all_calls_s) + all_calls_s) / (1 - small_calls_s / overtaking_s),
+        )
 
 
 def _get_program_wait_start(call: OpenCall) -> float:
@@ -270,18 +320,22 @@ class PromotionQueue:
         for call in list(self._requirements):
             self.update_requirement(call)
 
-    def select_call(self, free_loads: Set[EngineLoad], now: float) -> tuple[OpenCall, float] | None:
+    def compute_waits(self) -> PromotionWaits:
+        return self.costs.compute_waits(self._threshold_s, self._slots)
+
+    def select_call(
+        self, free_loads: Set[EngineLoad], waits: PromotionWaits, now: float
+    ) -> tuple[OpenCall, float] | None:
         """Return the next call for one of `free_loads`, and the engine time to reserve for it.
 
         The caller removes the call.
         """
-        slots, costs, index = self._slots, self.costs, self._pool.index
-        small_before = now - costs.compute_overtaking_wait_s(self._threshold_s, slots)
+        slots, costs, pool = self._slots, self.costs, self._pool
         while True:
             firsts = [
-                calls.get_first(small_before, now - self._threshold_s)
+                calls.get_first(now - waits.overtaking_s, now - waits.threshold_s)
                 for requirement, calls in self._waiting.items()
-                if not free_loads.isdisjoint(index.get_group(requirement).members)
+                if not free_loads.isdisjoint(pool.find_promotion_group(requirement).members)
             ]
             if not firsts:
                 return None
@@ -292,7 +346,10 @@ class PromotionQueue:
         cost_s = costs.compute_cost_s(context_tokens)
         is_resumed = rank > 0 and call.record.output_tokens >= LONG_OUTPUT_TOKENS
         # Other shards can take the unused slots, and those of other engines give this call no time.
-        if not is_resumed or costs.shard_count > 1 or index.find_group(call) is not index.all:
+        is_restricted = (
+            pool.find_promotion_group(self._requirements[call]) is not pool.fast_index.all
+        )
+        if not is_resumed or costs.shard_count > 1 or is_restricted:
             return call, cost_s
         # The bound allows time for all slots, so the calls can share that of the unused ones.
         spare_ratio = max(slots.get_limit() / self._peak_slot_count, 1)

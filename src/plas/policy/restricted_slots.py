@@ -9,7 +9,7 @@ from collections import defaultdict
 from plas.policy.contexts import ProgramState
 from plas.policy.eligibility import NO_REQUIREMENT, Requirement
 from plas.policy.engines import EngineLoad, EnginePool
-from plas.policy.slots import BATCH_SLOT_SHARE, OUTPUT_ALLOWANCE, count_slots
+from plas.policy.slots import BATCH_SLOT_SHARE, OUTPUT_ALLOWANCE, RestrictedLoad, count_slots
 from plas.policy.views import OpenCall
 from plas.protocol.settings import Limits
 
@@ -20,7 +20,7 @@ class RestrictedSlots:
         self._limits = limits
         self._used_counts: dict[tuple[Requirement, bool, str], float] = {}
         """By requirement, whether the programs are batch programs, and tenant."""
-        self._index = pool.index
+        self._index = pool.fast_index
         self._counts_by_engine: dict[tuple[EngineLoad, bool], float] = defaultdict(float)
         """The parts of `_used_counts` on the engines of `_index`, for each class."""
 
@@ -54,25 +54,23 @@ class RestrictedSlots:
         own_count = self._used_counts.get((requirement, is_batch, call.program.tenant), 0.0)
         return own_count < free_slot_ratio * free_count
 
-    def compute_slots_per_speed(self) -> float:
-        """Return the most slots that an engine can have to serve, over its speed."""
-        loads, limits = self._pool.loads, self._limits
-        if self._pool.index.is_uniform(limits.context_tokens):
-            return 0.0
+    def compute_load(self) -> RestrictedLoad:
+        index, limits = self._pool.fast_index, self._limits
+        if index.is_uniform(limits.context_tokens):
+            return RestrictedLoad()
         self._apply_index()
-        counts = self._counts_by_engine
-        limit = (1 + OUTPUT_ALLOWANCE) * limits.active_programs_per_engine
+        counts, loads = self._counts_by_engine, index.list_specialized_engines()
+        allowance = OUTPUT_ALLOWANCE * limits.active_programs_per_engine
+        limit = limits.active_programs_per_engine + allowance
         last_call_count = count_slots(limits.context_tokens)
-        return max(
-            (
-                max(
-                    limit + last_call_count * x.handle.share.shard_count,
-                    counts[x, False] / x.fraction,
-                )
-                + counts[x, True] / x.fraction
-            )
-            / x.spec.speed
-            for x in loads
+        return RestrictedLoad(
+            max(
+                (limit + last_call_count * x.handle.share.shard_count) / x.spec.speed for x in loads
+            ),
+            max(
+                (allowance + (counts[x, False] + counts[x, True]) / x.fraction) / x.spec.speed
+                for x in loads
+            ),
         )
 
     def _get_requirement(self, call: OpenCall) -> Requirement:
@@ -100,8 +98,8 @@ class RestrictedSlots:
             self._counts_by_engine[load, is_batch] += slot_count / len(loads)
 
     def _apply_index(self) -> None:
-        if self._index is not self._pool.index:
-            self._index = self._pool.index
+        if self._index is not self._pool.fast_index:
+            self._index = self._pool.fast_index
             self._counts_by_engine.clear()
             for (requirement, is_batch, _), slot_count in self._used_counts.items():
                 self._divide_slots(requirement, is_batch, slot_count)

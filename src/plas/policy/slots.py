@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from plas.policy.interface import Rejection
 from plas.policy.tenants import LightestRejection, Tenant
@@ -49,6 +50,15 @@ def _compute_part(share: EngineShare, engine_limit: float) -> float:
     return max(part, 1 / SLOT_FRACTIONS / engine_limit)
 
 
+class RestrictedLoad(NamedTuple):
+    """The most slots of restricted programs on one engine, over that engine's speed."""
+
+    allowed_per_speed: float = 0.0
+    """Those that admission allows interactive programs."""
+    used_per_speed: float = 0.0
+    """Those in use by both classes, with the allowance for outputs."""
+
+
 class ActiveSlots:
     """A program with an open call takes the slots of its largest context.
 
@@ -62,9 +72,9 @@ class ActiveSlots:
         self.used_count = 0.0
         self.batch_count = 0.0
         """The part of `used_count` that batch programs hold, which counts against no other."""
-        self.restricted_slots_per_speed = 0.0
-        """The owner keeps this at `RestrictedSlots.compute_slots_per_speed`."""
-        self._program_count = 0
+        self.restricted = RestrictedLoad()
+        """The owner keeps this at `RestrictedSlots.compute_load`."""
+        self.program_count = 0
         self._limits = limits
         self._used_by_tenant: dict[tuple[str, bool], float] = {}
         """By tenant and whether the programs are batch programs."""
@@ -90,16 +100,12 @@ class ActiveSlots:
     def get_batch_limit(self) -> float:
         return BATCH_SLOT_SHARE * self.get_engine_limit() * (self.batch_engine_count or 1)
 
-    def get_max_programs(self) -> float:
-        """Return the most programs with an open call. A loss of engines can leave too many."""
-        return max(self.get_limit() + self.batch_count, self._program_count)
-
     def add_program(self, tenant: str, slot_count: float, is_batch: bool = False) -> None:
-        self._program_count += 1
+        self.program_count += 1
         self.add_slots(tenant, slot_count, is_batch)
 
     def remove_program(self, tenant: str, slot_count: float, is_batch: bool = False) -> None:
-        self._program_count -= 1
+        self.program_count -= 1
         self.add_slots(tenant, -slot_count, is_batch)
 
     def add_slots(self, tenant: str, slot_count: float, is_batch: bool = False) -> None:

@@ -124,6 +124,13 @@ class BaselinePolicy(ABC):
     ) -> float | None:
         return None
 
+    def reserve_slots(self, call: OpenCall) -> None:
+        """No baseline limits the programs with an open call."""
+        return
+
+    def cancel_reservation(self, call: OpenCall) -> None:
+        return
+
     def save_state(self) -> bytes:
         """No baseline has measurements."""
         return b""

@@ -6,7 +6,7 @@ import msgspec
 
 from plas.bench.history import Bounds
 from plas.policy.promotion import PromotionCosts
-from plas.policy.slots import ActiveSlots
+from plas.policy.slots import ActiveSlots, count_slots
 from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.engines import EngineSpec
 from plas.protocol.settings import Limits, PolicySettings
@@ -39,7 +39,9 @@ class ConfiguredBound(msgspec.Struct, frozen=True):
         slot_count = math.ceil(excess_ratio * self.limits.active_programs_per_engine)
         slots = ActiveSlots(Limits(active_programs_per_engine=slot_count))
         if has_batch_programs:
+            slots.add_slots("", slots.get_limit() + count_slots(self.limits.context_tokens))
             slots.add_slots("", slots.get_batch_limit(), is_batch=True)
+            slots.program_count = math.ceil(slots.get_limit() + slots.get_batch_limit())
         settings = PolicySettings(
             promotion_threshold_s=bounds.promotion_threshold_s,
             progress_bound_s=bounds.progress_bound_s,

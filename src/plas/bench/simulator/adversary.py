@@ -56,7 +56,7 @@ class Case(msgspec.Struct, frozen=True):
 
 
 class Wait(msgspec.Struct, frozen=True):
-    """The longest wait of the programs of one group, and the highest bound that they were given."""
+    """The longest wait of the programs of one group, and the bound at their admission."""
 
     prompt_tokens: int
     wait_s: float
@@ -182,6 +182,9 @@ def run_case(case: Case) -> list[Wait]:
     bounds_s = [0.0] * len(case.groups)
 
     def record_bounds(_: object) -> None:
+        """Only a loss of engines excuses a bound above the first one."""
+        if bounds_s[0] and not settings.engine_failures:
+            return
         for index, group in enumerate(case.groups):
             # A preempted call resumes with its output as part of its prompt.
             context_tokens = group.prompt_tokens + group.output_tokens

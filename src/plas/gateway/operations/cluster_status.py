@@ -53,6 +53,8 @@ class ModelStatus(msgspec.Struct):
     running_call_count: int
     waiting_call_count: int
     tiers: dict[TierKind, TierStatus]
+    worst_case_bound_s: float | None
+    """The progress bound of calls for this model. That of the cluster is the highest of these."""
 
 
 class ShardStatus(msgspec.Struct):
@@ -151,6 +153,7 @@ def build_model_status(
         running_call_count=sum(pool.running_call_count for pool in pools),
         waiting_call_count=sum(pool.waiting_call_count for pool in pools),
         tiers=summarize_tiers(pools, time_scale),
+        worst_case_bound_s=max((pool.worst_case_bound_s for pool in pools), default=None),
     )
 
 

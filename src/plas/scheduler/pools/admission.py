@@ -14,8 +14,8 @@ LINK_DURATION_S = 900.0
 class PoolAdmission:
     """A tenant's models are linked while its programs combine them.
 
-    A program that starts in a linked model is checked in all of them, so that it is rejected before
-    its first call and not midway. Models that no program combines stay independent.
+    A program that starts in a linked model is also admitted to the others that have capacity, so
+    that they do not reject it midway. Only the model of its first call can reject it for overload.
     """
 
     def __init__(self, pools: ModelPools) -> None:
@@ -39,7 +39,7 @@ class PoolAdmission:
         tenant, is_batch, pools = program.tenant, program.record.is_batch, [pool]
         self._expire_links(now)
         if (tenant, pool.model) in self._linked_at:
-            # A model without engines is left out, so that its outage rejects no other's program.
+            # A model without engines has no capacity to check.
             pools += (
                 other
                 for other in self._pools.list_served()
@@ -48,21 +48,24 @@ class PoolAdmission:
                 and other.expects_service(now)
             )
         for checked in pools:
-            rejection = checked.tenant_limits.check_new_program(tenant, now)
-            if rejection := rejection or checked.policy.check_admission(
-                tenant, is_retry, now, is_batch, call if checked is pool else None
-            ):
+            if rejection := checked.tenant_limits.check_new_program(tenant, now):
                 return checked, rejection
-        for checked in pools:
-            checked.policy.record_admission(tenant, is_retry, is_batch)
-        program.record.admissions = {checked.model: True for checked in pools[1:]}
+        if rejection := pool.policy.check_admission(tenant, is_retry, now, is_batch, call):
+            return pool, rejection
+        pool.policy.record_admission(tenant, is_retry, is_batch)
+        program.record.admissions = admissions = {}
+        for other in pools[1:]:
+            if other.policy.check_admission(tenant, is_retry, now, is_batch) is None:
+                other.policy.record_admission(tenant, is_retry, is_batch)
+                admissions[other.model] = True
         return None
 
-    def admit_to_further_model(self, program: Program, pool: ModelPool, now: float) -> float | None:
+    def admit_to_further_model(self, call: OpenCall, pool: ModelPool, now: float) -> float | None:
         """Return a retry delay if `pool` is overloaded, and the program's admission omitted it.
 
         Otherwise a call to another model would be a way around the admission of `pool`.
         """
+        program = call.program
         admissions = program.record.admissions
         if admissions.get(pool.model) or not pool.engines.can_serve():
             return None
@@ -70,7 +73,7 @@ class PoolAdmission:
             self._link_model(program.tenant, model, now)
         is_retry = pool.model in admissions
         rejection = pool.policy.check_admission(
-            program.tenant, is_retry, now, program.record.is_batch
+            program.tenant, is_retry, now, program.record.is_batch, call
         )
         admissions[pool.model] = rejection is None
         if rejection is not None:

@@ -109,6 +109,9 @@ class RunnableCalls:
             call.phase, call.prompt = CallPhase.HELD, b""
             self.held_calls.push(call, call.program.record.attained_service_us)
             self._held_calls_by_age.push(call, call.wait_started_at)
+            # After a takeover, the limit on slots is too low until the engines have attached.
+            if self._queued_count >= MAX_QUEUED_CALLS_PER_ROUND:
+                self._policy.reserve_slots(call)
         elif is_isolated and call is not next(iter(self.isolated_calls)):
             call.phase, call.prompt = CallPhase.ISOLATED, b""
         elif member.scheduled_count >= self._limits.concurrent_calls_per_program:
@@ -153,6 +156,7 @@ class RunnableCalls:
         elif call.phase is CallPhase.HELD and self.held_calls:
             self.held_calls.discard(call)
             self._held_calls_by_age.discard(call)
+            self._policy.cancel_reservation(call)
         elif call.phase is CallPhase.DEFERRED and member.deferred_calls:
             del member.deferred_calls[call]
 
@@ -191,6 +195,7 @@ class RunnableCalls:
                 break
             held_calls.discard(call)
             self._held_calls_by_age.discard(call)
+            self._policy.cancel_reservation(call)
             self.enqueue_call(call, now)
             if call.phase in (CallPhase.SUSPENDED, CallPhase.ISOLATED):
                 unscheduled_calls.append(call)
