@@ -11,6 +11,7 @@ from operator import attrgetter
 from typing import Generic, NamedTuple, Protocol, TypeVar
 
 from plas.policy.views import OpenCall
+from plas.protocol.capabilities import CAPABILITIES, get_needed_capability
 from plas.protocol.engines import EngineSpec
 from plas.protocol.sampling import Sampling
 
@@ -25,6 +26,8 @@ MAX_CACHED_COUNT = 4096
 """An index forgets its groups beyond this many, because calls can avoid any set of engines."""
 SLOW_SPEED_RATIO = 0.25
 """A slow engine has less than this ratio of the mean speed of all faster ones."""
+_CAPABILITY_NAMES = tuple(f"\0{name}" for name in CAPABILITIES)
+"""The prefix distinguishes them from variants."""
 
 
 class Engine(Protocol):
@@ -42,6 +45,8 @@ class Requirement(NamedTuple):
     context_tokens: float = 0
     """The shortest context length that suffices, or 0 if all do."""
     avoided_engines: tuple[str, ...] = ()
+    capability: str = ""
+    """It is empty if all engines have the one that the call needs."""
 
 
 NO_REQUIREMENT = Requirement()
@@ -86,8 +91,20 @@ def is_offered(spec: EngineSpec, variant: str, overflowed_engines: tuple[str, ..
     )
 
 
+def select_capable_engines(engines: list[EngineT], capability: str) -> list[EngineT]:
+    """If none has `capability`, any of them gives its own error."""
+    return [x for x in engines if capability not in x.spec.missing_capabilities] or engines
+
+
+def _list_offered_names(spec: EngineSpec) -> tuple[str, ...]:
+    """Return the engine's variants, and a name for each of its capabilities."""
+    if not (missing := spec.missing_capabilities):
+        return spec.variants + _CAPABILITY_NAMES
+    return spec.variants + tuple(name for name in _CAPABILITY_NAMES if name[1:] not in missing)
+
+
 def _list_offers(engines: Iterable[EngineT]) -> list[tuple[EngineT, float, tuple[str, ...]]]:
-    return [(item, get_context_length(item.spec), item.spec.variants) for item in engines]
+    return [(x, get_context_length(x.spec), _list_offered_names(x.spec)) for x in engines]
 
 
 def _collect_lengths(
@@ -142,6 +159,9 @@ class EngineIndex(Generic[EngineT]):
         self.all = EngineGroup(list(engines))
         self._offers = _list_offers(self.all.engines)
         self._has_equal_variants = len({frozenset(offer[2]) for offer in self._offers}) <= 1
+        self._missing_capabilities = {
+            name for engine in self.all.engines for name in engine.spec.missing_capabilities
+        }
         self._groups: dict[Requirement, EngineGroup[EngineT]] = {}
 
     def update_engines(self, engines: Iterable[EngineT]) -> "EngineIndex[EngineT]":
@@ -163,15 +183,20 @@ class EngineIndex(Generic[EngineT]):
         ]
 
     def has_new_context_length(self, earlier: "EngineIndex[EngineT]") -> bool:
-        """Return whether a requirement from `earlier` can be higher than its call now needs."""
+        """Return whether a requirement from `earlier` can differ from what its call now needs."""
+        if self._missing_capabilities != earlier._missing_capabilities:
+            return True
         return len(self.all.context_lengths) > 1 and not (
             _collect_lengths(self._offers) <= _collect_lengths(earlier._offers)
         )
 
     def get_requirement(self, call: OpenCall) -> Requirement:
         requirement, group = NO_REQUIREMENT, self.all
-        if call.record.variant or call.overflowed_engines:
-            requirement = Requirement(call.record.variant, call.overflowed_engines)
+        capability = self._get_capability(call) if self._missing_capabilities else ""
+        if call.record.variant or call.overflowed_engines or capability:
+            requirement = Requirement(
+                call.record.variant, call.overflowed_engines, capability=capability
+            )
             group = self.get_group(requirement)
         tokens, lengths = 0.0, group.context_lengths
         if len(lengths) > 1 and (
@@ -180,11 +205,12 @@ class EngineIndex(Generic[EngineT]):
             tokens = lengths[i]
         if not (tokens or call.avoided_engines):
             return requirement
-        return Requirement(*requirement[:2], tokens, call.avoided_engines)
+        return Requirement(*requirement[:2], tokens, call.avoided_engines, capability)
 
     def find_group(self, call: OpenCall) -> EngineGroup[EngineT]:
         has_needs = call.record.variant or call.avoided_engines or call.overflowed_engines
-        if not has_needs and len(self.all.context_lengths) <= 1:  # Most calls, several times each.
+        is_mixed = self._missing_capabilities or len(self.all.context_lengths) > 1
+        if not (has_needs or is_mixed):  # Most calls, several times each.
             return self.all
         return self.get_group(self.get_requirement(call))
 
@@ -200,9 +226,14 @@ class EngineIndex(Generic[EngineT]):
             self._groups[requirement] = group
         return group
 
+    def _get_capability(self, call: OpenCall) -> str:
+        capability = get_needed_capability(call.record.sampling)
+        return capability if capability in self._missing_capabilities else ""
+
     def _filter_engines(self, requirement: Requirement) -> list[EngineT]:
-        variant, overflowed_engines, tokens, avoided_engines = requirement
+        variant, overflowed_engines, tokens, avoided_engines, capability = requirement
         engines = self.all.engines
         engines = [x for x in engines if is_offered(x.spec, variant, overflowed_engines)] or engines
+        engines = select_capable_engines(engines, capability)
         engines = [x for x in engines if get_context_length(x.spec) >= tokens] or engines
         return [x for x in engines if x.spec.name not in avoided_engines] or engines

@@ -78,7 +78,7 @@ class RestrictedSlots:
         requirement = self._pool.index.get_requirement(call)
         if requirement is NO_REQUIREMENT:
             return requirement
-        return Requirement(requirement.variant, (), requirement.context_tokens)
+        return requirement._replace(overflowed_engines=(), avoided_engines=())
 
     def _get_engines(self, requirement: Requirement) -> list[EngineLoad] | None:
         """Return None if all engines meet `requirement`."""

@@ -10,6 +10,7 @@ from plas.policy.eligibility import (
     get_context_length,
     is_offered,
     may_truncate_output,
+    select_capable_engines,
 )
 from plas.protocol.balancing import ModelSummary
 from plas.protocol.capabilities import get_needed_capability
@@ -212,8 +213,7 @@ class PoolEngines:
     def _list_engines(self, call: OpenCall) -> list[EngineHandle]:
         variant, overflowed_engines = call.record.variant, call.overflowed_engines
         engines = [x for x in self.usable if is_offered(x.spec, variant, overflowed_engines)]
-        name = get_needed_capability(call.record.sampling)
-        return [x for x in engines if name not in x.spec.missing_capabilities] or engines
+        return select_capable_engines(engines, get_needed_capability(call.record.sampling))
 
     def _get_longest_tokens(self, call: OpenCall) -> int:
         tokens = self._get_recent_context_tokens(call.record.variant)
