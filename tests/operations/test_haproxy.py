@@ -267,3 +267,29 @@ def test_large_requests_survive_the_graceful_stop_of_a_gateway(site):
         has_stopped.set()
     assert [future.result() for future in futures] == [None, None]
     assert set(statuses) == {200}
+
+
+def test_unstreamed_call_outlasts_the_timeouts_that_limit_clients(
+    start_process, allocate_port, tmp_path
+):
+    """The progress bound can exceed any timeout below HAProxy's maximum."""
+
+    class SlowHandler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            time.sleep(2 * (self.path == "/call"))
+            self.send_response(204)
+            self.end_headers()
+
+    port = allocate_port()
+    with ThreadingHTTPServer(("127.0.0.1", 0), SlowHandler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            replacements = {" ssl crt /etc/plas/site.pem": "", "3700s": "1s"}
+            text = build_configuration([f"127.0.0.1:{server.server_port}"], port, replacements)
+            (path := tmp_path / "haproxy.cfg").write_text(text)
+            start_process(HAPROXY, "-db", "-f", path)
+            wait_until(lambda: is_listening(port))
+            url = f"http://127.0.0.1:{port}/call"
+            assert httpx.get(url, timeout=TIMEOUT_S, trust_env=False).status_code == 204
+        finally:
+            server.shutdown()
