@@ -47,7 +47,8 @@ One standalone server, closed-loop clients with streams of 1,100 to 1,400 tokens
 | 100 | 128, not stated | 5,390 to 5,392 | 5,390 to 5,391 | 99.8 | 99.8 to 99.9 |
 | 160 | 128, not stated | 5,950 to 5,957 | 5,891 to 5,893 | 127.9 | 124.2 to 124.4 |
 
-When 100 clients start at once on an unmeasured server, the median first token takes 0.08 to 0.11 s instead of 0.06.
+When 100 clients start at once on an unmeasured server, the last first token takes 0.4 to 0.6 s instead of 0.09 (six runs).
+It took 1.5 s while a round waited for all its probes, of which the last were beyond the server's limit.
 
 ## What remains
 

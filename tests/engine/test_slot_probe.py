@@ -82,6 +82,14 @@ def test_server_with_free_slots_gets_every_stream_and_keeps_its_bound():
         assert not any(item.blocked_s or item.excluded_tenants for item in server.list_statuses())
 
 
+def test_stream_does_not_wait_for_the_probes_that_it_does_not_need():
+    with closing(SlottedServer(6)) as server:
+        for attempt_id in range(4):
+            server.dispatch_call(attempt_id, max_tokens=LONG_TOKENS, is_streaming=True)
+        server.run_for(2 * TICK_S)
+        assert server.running_limits == [LONG_TOKENS] * 4
+
+
 def test_measurement_rises_after_a_temporary_queue():
     with closing(SlottedServer(6)) as server:
         server.start_streams(6)

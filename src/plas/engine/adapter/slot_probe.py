@@ -125,13 +125,15 @@ class SlotProbe:
         self._engine.advance(now)
 
     def _count_probes(self) -> int:
-        reserve, requests = self._reserve, self._engine.requests
-        slot_count = reserve.measured_count + 1
-        if reserve.measurement == "partial":
-            stream_count = min(reserve.count_streams(), requests.slots.count)
-            needed_count = stream_count + max(count_reserved_slots(stream_count), 1)
-            slot_count = max(slot_count, math.ceil(HEADROOM_RATIO * needed_count))
-        return min(max(slot_count - len(requests.by_attempt), 1), MAX_PROBE_COUNT)
+        slot_count = self._reserve.measured_count + 1
+        if self._reserve.measurement == "partial":
+            slot_count = math.ceil(HEADROOM_RATIO * self._count_needed_slots())
+        return min(max(slot_count - len(self._engine.requests.by_attempt), 1), MAX_PROBE_COUNT)
+
+    def _count_needed_slots(self) -> int:
+        stream_count = min(self._reserve.count_streams(), self._engine.requests.slots.count)
+        slot_count = stream_count + max(count_reserved_slots(stream_count), 1)
+        return max(slot_count, self._reserve.measured_count + 1)
 
     async def _run_round(self) -> tuple[Measurement, int]:
         if await fetch_load(self._client, "vllm", 0) is None:
@@ -145,7 +147,7 @@ class SlotProbe:
         return measurement, probes.measured_count
 
     async def _follow_round(self, probes: _Round) -> Measurement:
-        """Poll the load until all probes run or the others are queued."""
+        """Poll the load until enough probes run or the others are queued."""
         loop = asyncio.get_running_loop()
         while True:
             with contextlib.suppress(TimeoutError):
@@ -160,6 +162,8 @@ class SlotProbe:
                 if unchanged_s >= QUEUED_S:
                     return "none"
                 await asyncio.sleep(POLL_INTERVAL_S)
+            elif probes.measured_count >= self._count_needed_slots():
+                return "partial"
             elif not unstarted_count:
                 return "complete" if probes.is_rejected else "partial"
             elif unchanged_s >= CANARY_TIMEOUT_S:
