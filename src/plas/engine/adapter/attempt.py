@@ -193,10 +193,11 @@ class Attempt:
             self._first_token_s = now - self.arrived_at
         self.clock.record_token(now)
 
-    def settle_request(self, extent: WorkExtent, elapsed_us: int) -> None:
+    def settle_request(self, extent: WorkExtent, elapsed_us: int, confirmed_tokens: int) -> None:
         """Add the request to the totals.
 
         `elapsed_us` is the service of the request's duration, at the server's estimated speed.
+        `confirmed_tokens` is output that only the server's load reports have shown.
         """
         completion = self.output.completion
         usage, token_count = completion.usage, completion.token_count
@@ -218,6 +219,9 @@ class Attempt:
             self._prefill_tokens += prompt_tokens - skipped_tokens
         elif extent != "unknown":
             bound_us = min(bound_us, self._bound_failure_us(extent, elapsed_us))
+        elif confirmed_tokens:  # Its prompt can have been cached.
+            decode_us = compute_call_service_us(prompt_tokens, prompt_tokens, confirmed_tokens)
+            service_us = min(decode_us, bound_us)
         self.service_us += service_us
         self._unconfirmed_us += max(0, bound_us - service_us)
         if extent == "complete" and usage is not None:

@@ -496,7 +496,8 @@ class ServerEngine:
         request.attempt.output.close_run()
         if extent not in ("none", "oversized"):
             self.recomputes.record_end(request, now)
-        request.attempt.settle_request(extent, elapsed_us)
+        confirmed_tokens = self.requests.count_confirmed_tokens(request)
+        request.attempt.settle_request(extent, elapsed_us, confirmed_tokens)
         self._unstreamed.pop(request.attempt.dispatch.attempt_id, None)
 
     def _remove_request(self, request: OpenRequest, output_segment: bytes, now: float) -> None:

@@ -79,6 +79,8 @@ class OpenRequest(msgspec.Struct, eq=False, gc=False):
     """The latest time at which they showed all requests running, and this one within its limit."""
     reported_step_count: float = 0.0
     """The decode steps that they have shown at such times."""
+    confirmed_step_count: float = 0.0
+    """The part after the first such time, which excludes any step before it was sent."""
     unread_at: float = -math.inf
     """The latest time at which its response waited for the host. Its timeouts count from then."""
     is_counted: bool = False
@@ -300,6 +302,12 @@ class OpenRequests:
             return 1 + int(self._step_count - request.first_step)
         return request.attempt.count_decode_tokens()
 
+    def count_confirmed_tokens(self, request: OpenRequest) -> int:
+        """Return the output of an opaque request that both load reports and its age show."""
+        if not request.is_opaque or request.first_step is None:
+            return 0
+        return min(int(request.confirmed_step_count), self._count_output_tokens(request))
+
     def estimate_first_token_time(self, request: OpenRequest, now: float) -> float:
         """Count back from the end of an opaque request, by the mean predicted step of its life."""
         self.update_predictions(now)
@@ -377,6 +385,7 @@ class OpenRequests:
         for request in self.by_attempt.values():
             request.reported_step_count += step_count
             if request.reported_step_count <= request.attempt.count_max_output_tokens():
+                request.confirmed_step_count += step_count if request.running_at > -math.inf else 0
                 request.running_at = now
 
     def bound_output_s(self, attempts: Collection[Attempt]) -> float:
