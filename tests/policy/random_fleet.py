@@ -33,12 +33,13 @@ VARIANT_SETS = ((), (), ("sql",), ("sql", "code"))
 
 
 def list_capable_engines(call, engines):
-    """Return the engines that list the call's adapter and hold its whole output."""
+    """Return the engines that have the call's adapter and capability, and hold its whole output."""
     tokens, variant = call.prompt_tokens + call.record.sampling.max_tokens, call.record.variant
     return [
         engine
         for engine in engines
         if variant in ("", *engine.spec.variants) and tokens <= engine.spec.context_tokens
+        if not (call.record.sampling.offers_tools and "tools" in engine.spec.missing_capabilities)
     ]
 
 
