@@ -14,6 +14,11 @@ from plas.gateway.operations.collection import (
     parse_cell,
 )
 from plas.gateway.operations.failures import NodeFailures, merge_failures
+from plas.gateway.operations.node_reports import (
+    NodeReport,
+    merge_node_problems,
+    merge_pending_changes,
+)
 from plas.gateway.operations.redundancy import (
     StoreRedundancy,
     list_store_redundancy,
@@ -124,7 +129,11 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     departed_nodes: list[str]
     """The nodes that have left so recently that they can be restarting."""
     missing_nodes: dict[int, dict[str, int]]
-    """By cell and role, the counts of configured schedulers and gateways that have stopped."""
+    """By cell and role, the counts of crashed nodes, or of listed ones that have stopped."""
+    node_problems: list[NodeReport]
+    """The running nodes that are not healthy, such as those that have rejected their file."""
+    pending_changes: list[NodeReport]
+    """The nodes whose file has changes that need a restart."""
     contained_failures: list[NodeFailures]
     """The exceptions that each node has survived since its start."""
     counters: dict[str, int]
@@ -173,6 +182,7 @@ def build_cluster_status(
         for shard in observed_shards
         if shard.stats and (counts := shard.stats.load.missing_node_counts)
     }
+    node_problems = merge_node_problems(observed_shards, slot_map.get_fleet_version())
     counters: Counter[str] = Counter()
     for stats in answers:
         counters.update(stats.counters)
@@ -213,6 +223,8 @@ def build_cluster_status(
         missing_servers=merge_missing_servers(answers) if is_operator else {},
         missing_nodes=missing_nodes if is_operator else {},
         departed_nodes=sorted(departed_nodes) if is_operator else [],
+        node_problems=node_problems if is_operator else [],
+        pending_changes=merge_pending_changes(observed_shards) if is_operator else [],
         contained_failures=merge_failures(observed_shards) if is_operator else [],
         counters=dict(counters) if is_operator else {},
     )
