@@ -10,7 +10,8 @@ with a history or a retry count.
 
 **Fix.** See the [later extensions](../cell-outage.md#later-extensions).
 
-**Cost.** In a resized fleet, an untagged call takes about 30 µs more, and a new program two more probes in the hour after a diversion. A
-new turn is diverted even if its session's program is still active in the failed cell. `Submit` has one more field.
+**Cost.** In a resized fleet, an untagged call takes about 30 µs more. In the hour after a diversion, a new program takes 7 probes instead
+of 5, or 13 behind a proxy, where a conversation took 9 and a turn 5. A new turn is diverted even if its session's program is still active
+in the failed cell, or if it is an unmarked retry, which then runs again. `Submit` has one more field.
 
 **Tests.** tests/fault_simulation/test_cell_isolation.py.

@@ -119,7 +119,10 @@ class TurnAgent(OutageAgent):
         is_diverted = False
         for previous, call in pairwise(calls if self.is_stock else ()):
             if "tool_calls" in previous.request.body["simulation"]:
-                assert call.program_id == previous.program_id, (
+                # An attempt whose reply is lost can end the turn before its retry.
+                ends_turn = "tool_calls" not in call.request.body["simulation"]
+                can_have_ended = ends_turn and self.history.has_unknown_calls
+                assert can_have_ended or call.program_id == previous.program_id, (
                     f"P3: {self.history.name} has left its turn at {call.first_sent_at:.3f} s"
                 )
             else:
