@@ -58,6 +58,15 @@ def test_request_is_repeated_if_its_rows_have_gone_while_it_waited(harness, cong
     assert list(map(type, replies)) == [Redirect]
 
 
+def test_prompt_is_requested_again_if_only_its_results_have_gone(harness, congested_peers):
+    replies = harness.send(calls.GetPrompt, "large")
+    assert not replies
+    harness.database._connection.execute("DELETE FROM results")  # As the purge after a move does.
+    congested_peers.clear()
+    harness.commit()
+    assert list(map(type, replies)) == [Redirect]
+
+
 @asynccontextmanager
 async def connect_paused_gateway(handle_messages, accept_connection):
     """Yield both ends of a connection, and the queue of the replies that the gateway has read."""

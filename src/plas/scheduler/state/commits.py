@@ -24,7 +24,8 @@ from plas.store.interface import (
     Batch,
     ProgramStatus,
     PromptReference,
-    Read,
+    ReadPrompts,
+    ReadResults,
 )
 
 MAX_TRANSACTION_BYTES = 4 << 20
@@ -253,7 +254,7 @@ class CommitQueue:
         peer: int,
         request_id: int,
         owner: tuple[str, str],
-        reads: Sequence[tuple[Read, int]],
+        reads: Sequence[tuple[ReadPrompts | ReadResults, int]],
         build_reply: Callable[..., AnyReply | None],
         on_loss: Callable[[float], None],
     ) -> None:
@@ -266,7 +267,8 @@ class CommitQueue:
 
         def send_reply(has_waited: bool, *values: list[bytes]) -> None:
             self.large_reads.end_read(peer, size_bytes)
-            if has_waited and not any(values):  # A resize can have moved the program meanwhile.
+            # A resize can have moved the program meanwhile. Its prompts outlast its results.
+            if has_waited and sum(map(len, values)) < sum(_count_rows(read) for read, _ in reads):
                 self._messages.append((peer, Redirect(request_id, map_version=-1)))
             elif (reply := build_reply(*values)) is not None:
                 self._messages.append((peer, reply))
@@ -344,3 +346,7 @@ class CommitQueue:
             transaction.replies.append((peer, reply))
             reply_bytes += size_bytes
         return transaction
+
+
+def _count_rows(read: ReadPrompts | ReadResults) -> int:
+    return len(read.references if isinstance(read, ReadPrompts) else read.result_ids)

@@ -16,7 +16,7 @@ from plas.scheduler.state.entities import Program
 from plas.scheduler.state.history import decode_call, decode_summary, get_text_bytes
 from plas.scheduler.state.prompt_cache import CacheEntry
 from plas.scheduler.state.records import CallRecord, CallSummary
-from plas.store.interface import Read, ReadPrompts, ReadResults
+from plas.store.interface import ReadPrompts, ReadResults
 
 MAX_PAGE_PARTS = 128
 MAX_PAGE_TEXT_BYTES = 2 << 20
@@ -109,7 +109,7 @@ def plan_page(
 
 def plan_page_reads(
     program: Program, page: PagePlan, request_id: int, on_prompt: Callable[[Prompt | None], T]
-) -> tuple[list[tuple[Read, int]], Callable[..., T]]:
+) -> tuple[list[tuple[ReadPrompts | ReadResults, int]], Callable[..., T]]:
     """Return the arguments of `ReadQueue.gather_values` that pass `page` to `on_prompt`.
 
     `on_prompt` receives None if the program has dropped the text in the meantime.
@@ -123,7 +123,7 @@ def plan_page_reads(
         return on_prompt(page.build_prompt(request_id, contents, bodies) if is_complete else None)
 
     output_bytes = sum(output.result_bytes for output in outputs)
-    sized_reads: list[tuple[Read, int]] = [
+    sized_reads: list[tuple[ReadPrompts | ReadResults, int]] = [
         (ReadPrompts(references), page.size_bytes - output_bytes),
         (ReadResults([output.result_id for output in outputs]), output_bytes),
     ]
