@@ -11,7 +11,7 @@ from plas.protocol.engines import Dispatch, Drained, EngineSpec, Progress, Strea
 from plas.protocol.frames import CommandFrame
 from plas.protocol.sampling import Sampling
 from plas.protocol.segments import pack_segment
-from plas.protocol.settings import PolicySettings
+from plas.protocol.settings import HOST_LEASE_S, PolicySettings
 from tests.engine.server_harness import Harness
 from tests.injected_errors import InjectedError, raise_injected_error
 
@@ -104,3 +104,11 @@ def test_snapshot_reports_the_attempts_of_a_failed_engine_as_lost():
     attempts = owner._frames[-1].reports[0].attempts
     outcomes = {item.attempt_id: getattr(item, "outcome", "running") for item in attempts}
     assert outcomes == {7: "lost", 8: "running"} and list(map(type, errors)) == [InjectedError]
+
+
+def test_frame_that_takes_longer_than_the_lease_is_accepted():
+    owner = Owner()
+    owner.group.tick(2 * HOST_LEASE_S, is_frame_arriving=True)
+    assert owner.group.is_suspended
+    owner.send_commands(2 * HOST_LEASE_S, build_dispatch(0, 1))
+    assert list(owner.group.dispatches) == [1]

@@ -165,3 +165,23 @@ def test_only_urgent_messages_pass_ordinary_ones(steps):
         for passed_index in (other for other in received[position:] if other < index):
             kinds = steps[index][0], steps[passed_index][0]
             assert kinds[0] != kinds[1] and (kinds[0] == "urgent" or kinds[1] == "bulk")
+
+
+def test_only_one_frame_that_makes_progress_counts_as_arriving():
+    payload = msgspec.msgpack.encode(["x" * 1000])
+    frame, states = len(payload).to_bytes(4) + payload, []
+
+    async def receive_data():
+        decoder = msgspec.msgpack.Decoder(list[str])
+        connection = rpc.Connection(rpc.Credentials("", ""), decoder, True, Mock(), Mock(), Mock())
+        connection.connection_made(Mock(is_closing=lambda: False))
+        connection.is_open, connection._loop = True, Mock()
+        steps = [(0, frame[:10]), (5, frame[10:20]), (7, b""), (8, frame[20:] + frame[:10])]
+        for now, data in [*steps, (9, frame[10:20]), (9 + rpc.MAX_ARRIVAL_S, frame[20:30])]:
+            connection._loop.time.return_value = now
+            if data:
+                connection.data_received(data)
+            states.append(connection.is_frame_arriving())
+
+    uvloop.run(receive_data())
+    assert states == [False, True, False, False, True, False]

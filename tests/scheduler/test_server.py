@@ -65,6 +65,9 @@ class RecordingConnection:
     def send_urgent(self, message):
         self.send(message)
 
+    def is_frame_arriving(self):
+        return False
+
     def has_backlog(self):
         return False
 

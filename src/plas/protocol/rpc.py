@@ -35,6 +35,8 @@ MAX_FLUSH_BYTES = 4 << 20
 MAX_RECEIVE_S = 0.01
 """Each time that `on_messages` has taken this long in total, frames wait for the next iteration."""
 CONGESTION_BYTES = 4 << 20
+MIN_ARRIVAL_S, MAX_ARRIVAL_S, MAX_ARRIVAL_GAP_S = 0.25, 120.0, 1.0
+"""See `Connection.is_frame_arriving`."""
 
 logger = logging.getLogger(__name__)
 _HOST_PATTERN = re.compile(r"([\w:%-]{1,63}(\.|\Z))+")
@@ -90,6 +92,8 @@ class Connection(asyncio.Protocol):
         self._peer_nonce: bytes | None = None
         self.peer_versions: Versions | None = None
         self._buffer = bytearray()
+        self._frame_started_at = self._buffered_at = 0.0
+        """When the first and the latest bytes of `_buffer` have arrived."""
         self._outbox = Outbox()
         self._is_flush_scheduled = self.is_write_paused = self._is_read_paused = False
         self._receive_s = 0.0
@@ -129,6 +133,19 @@ class Connection(asyncio.Protocol):
             del self._buffer[: self._handle_frames(self._buffer)]
         else:
             self._buffer += data[self._handle_frames(data) :]
+        if self._buffer:
+            self._buffered_at = self._loop.time()
+            if len(self._buffer) <= len(data):
+                self._frame_started_at = self._buffered_at
+
+    def is_frame_arriving(self) -> bool:
+        """Return whether the peer's heartbeats wait behind one large frame that makes progress."""
+        now = self._loop.time()
+        return (
+            bool(self._buffer)
+            and now - self._buffered_at < MAX_ARRIVAL_GAP_S
+            and MIN_ARRIVAL_S < now - self._frame_started_at < MAX_ARRIVAL_S
+        )
 
     def pause_writing(self) -> None:
         self.is_write_paused = True

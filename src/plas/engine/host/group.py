@@ -314,8 +314,13 @@ class EngineGroup:
         if indexes := self.engines.keys() & self._streaming_engines.values():
             self._report_progress(sorted(indexes), now, 0.0, streaming_only=True)
 
-    def tick(self, now: float) -> None:
-        """Send a heartbeat, or ask for a generation."""
+    def tick(self, now: float, is_frame_arriving: bool = False) -> None:
+        """Send a heartbeat, or ask for a generation.
+
+        A new one would discard the frame that is arriving, and the owner would send it again.
+        """
+        if is_frame_arriving:
+            self._last_received_at = now
         self.advance(now)
         self._leaseless_tick_count = self._leaseless_tick_count + 1 if self.is_suspended else 0
         self.is_available = not self.is_suspended or (self.is_available and not self.has_failed())

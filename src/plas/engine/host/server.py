@@ -392,8 +392,9 @@ class EngineHost:
     def _send_heartbeats(self, now: float) -> None:
         self._attachments.tick(self._links.slot_maps.current, self._links.has_current_map(), now)
         self._update_groups(now)
-        for group in self._groups.values():
-            group.tick(now)
+        for shard, group in self._groups.items():
+            connection = self._links.get_connection(shard)
+            group.tick(now, connection is not None and connection.is_frame_arriving())
 
     async def _report_streams(self) -> None:
         while True:

@@ -360,9 +360,11 @@ class SchedulerServer:
             )
 
         delayed_peers = {self._peers.ids[item] for item in self._inbox.list_delayed_hosts()}
+        delayed_peers -= self._peers.leaseless_hosts
+        delayed_peers.update(self._peers.list_peers_with_arriving_frames())
 
         def tick_shard(shard: Shard) -> None:
-            shard.hosts.delayed_peers = delayed_peers - self._peers.leaseless_hosts
+            shard.hosts.delayed_peers = delayed_peers
             shard.waiters.silent_peers = self._peers.silent_peers
             shard.hosts.renews_leases = self.has_store()
             shard.hosts.hears_store = time.monotonic() - self.store_heartbeat_at < STORE_SILENCE_S

@@ -149,6 +149,9 @@ class Peers:
         is_overdue = connection.silent_ticks * tick_s > MAX_SILENT_PING_INTERVALS * interval_s
         return connection.silent_ticks > MAX_SILENT_TICKS and is_overdue
 
+    def list_peers_with_arriving_frames(self) -> list[int]:
+        return [peer for connection, peer in self.ids.items() if connection.is_frame_arriving()]
+
     def is_congested(self, peer: int) -> bool:
         return peer in self.connections and self.connections[peer].is_congested()
 

@@ -62,7 +62,7 @@ class HostLinks:
         self.hears_store = True
         """The driver clears this while the store is silent, and so this owner can be cut off."""
         self.delayed_peers: Container[int | None] = ()
-        """The driver sets those whose frames wait in its inbox, and which are thus not silent."""
+        """The driver sets those whose frames are arriving or in its inbox. They are not silent."""
         self.claims: dict[str, PoolClaim] = {}
         """The `CommandFrame.pools` of the next heartbeats."""
         self.recovery_version = 0
