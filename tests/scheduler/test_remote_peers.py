@@ -25,6 +25,9 @@ class Peer:
 
     send_urgent = send
 
+    def is_frame_arriving(self):
+        return False
+
     def close(self):
         self.closed_at_tick = self.closed_at_tick or self.silent_ticks
 
