@@ -12,6 +12,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [spare-capacity](spare-capacity.md): the batch class, floods and weights in the order of the queues.
 - [batch-engines](batch-engines.md): engines with long steps for a large batch load, and batch work during a peak.
 - [weighted-slots](weighted-slots.md): the progress bound for calls of any size.
+- [fixed-bound](fixed-bound.md): a bound that does not rise after admission, slow engines and idle engines.
 - [eligibility](eligibility.md): one rule for the engines that can take a call, and the bound on engines that differ.
 - [capabilities](capabilities.md): servers without a tool parser or a chat template.
 - [fair-promotion](fair-promotion.md): the first proved bound, whose rules for engines remain.

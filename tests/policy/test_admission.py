@@ -222,3 +222,15 @@ def test_policy_takes_over_from_a_baseline_without_measurements():
     successor.policy.restore_state(Fleet("fcfs", 1).policy.save_state(), 0.0)
     successor.add_engine(0)
     assert successor.get_engine_index(successor.submit_call("p", 100)) == 0
+
+
+def test_overestimated_programs_do_not_delay_retries_on_a_busy_fleet():
+    fleet = PlasFleet(1)
+    fleet.serve_program("long", "t", 10 * LONG_PROGRAM_US)
+    fleet.run_pass(300)
+    fleet.submit_call("running", 100)
+    for index in range(30):
+        get_reason(fleet, "t")
+        fleet.serve_program(f"short{index}", "t", 1_000_000)
+    fleet.run_pass(305)
+    assert get_reason(fleet, "t", is_retry=True) == get_reason(fleet, "t")

@@ -10,16 +10,6 @@ from tests.policy.test_progress_bound import CASES, LATE_GROWTH, PROGRAM_CASES, 
 DEFAULTS = PolicySettings()
 BOUND_S = 900
 """The default `progress_bound_s`. It is below the `worst_case_bound_s` of these prompts."""
-EXCEEDS_TARGET = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="admission accepts 500 programs that fan out, so a call waits over progress_bound_s",
-)
-CALL_CASES = [
-    pytest.param(case, marks=EXCEEDS_TARGET) if case == "after-two-parallel-calls" else case
-    for case in CASES
-    if case != "at-once"  # It fails likewise. The test of programs' waits runs it.
-]
 
 
 def simulate_admitted(tmp_path, load):
@@ -30,20 +20,19 @@ def simulate_admitted(tmp_path, load):
     return admitted
 
 
-@pytest.mark.parametrize("case", CALL_CASES)
+@pytest.mark.parametrize("case", CASES)
 def test_calls_of_growing_programs_keep_the_progress_bound(tmp_path, case):
     assert max(outcome.max_wait_s for outcome in simulate_admitted(tmp_path, CASES[case])) < BOUND_S
 
 
 PROGRAM_LOADS = {
-    "at-once": CASES["at-once"],
     **{name: load for name, load in PROGRAM_CASES.items() if load not in CASES.values()},
     **{
         f"seed-{seed}": sample_growth(seed, [1]) | {"limits": Limits(active_programs_per_engine=60)}
         for seed in range(2)
     },
 }
-del PROGRAM_LOADS["after-100-s"]  # It is slow, and its waits are within 2% of those of "at-once".
+del PROGRAM_LOADS["after-100-s"]  # It is slow, and differs from "after-30-s" only in its pause.
 
 
 @pytest.mark.parametrize("case", PROGRAM_LOADS)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.policy.policy_harness import LONG_PROGRAM_US, THRESHOLD_S, PlasFleet
+from tests.policy.policy_harness import LONG_PROGRAM_US, THRESHOLD_S
 from tests.policy.test_admission import get_reason
 from tests.policy.test_fixed_bound import fill_both_classes
 from tests.policy.test_promotion import build_blocked_fleet, run_until
@@ -40,16 +40,3 @@ def test_every_call_of_a_flooding_tenant_is_promoted_at_the_threshold():
     calls = [fleet.submit_call("wide", 30_000, service_us=LONG_PROGRAM_US) for _ in range(64)]
     bound_at = run_until(fleet, 2 * THRESHOLD_S)  # Their promotions take the engine about 40 s.
     assert all(call in bound_at for call in calls)
-
-
-@mark_open_bug("retries are paced by the tenant's mean program, which adapts over minutes")
-def test_overestimated_programs_do_not_delay_retries_on_a_busy_fleet():
-    fleet = PlasFleet(1)
-    fleet.serve_program("long", "t", 10 * LONG_PROGRAM_US)
-    fleet.run_pass(300)
-    fleet.submit_call("running", 100)
-    for index in range(30):
-        get_reason(fleet, "t")
-        fleet.serve_program(f"short{index}", "t", 1_000_000)
-    fleet.run_pass(305)
-    assert get_reason(fleet, "t", is_retry=True) == get_reason(fleet, "t")

@@ -20,6 +20,8 @@ MIN_QUEUE_LOAD = 0.05
 """The least limit for a first request. Such a backlog keeps engines busy and wastes little time."""
 MIN_RETRY_QUEUE_LOAD = 0.02
 """The least limit for a retry, so that retries get the capacity that first requests leave."""
+NEGLIGIBLE_QUEUE_LOAD = 0.01
+"""Below this, the expected service of first requests delays no other program."""
 MAX_EXCESS_QUEUE_LOAD = 0.04
 """The limit for the backlog of one tenant that is above its share."""
 MIN_QUEUED_COUNT = 2
@@ -49,6 +51,10 @@ class Admission:
         since `queue_load` was last at most `MIN_QUEUE_LOAD`."""
         self._contended_at = -math.inf
         """When the limit last rejected a tenant other than the heaviest."""
+        self._rejected_at = -math.inf
+        """When it last rejected a first request."""
+        self._retried_us = 0.0
+        """The expected service of the retries that it has accepted since the last `update`."""
         self._lightest_rejection = LightestRejection(RETRY_AFTER_S)
         self._drain_time_s = drain_time_s
         self._tenants = tenants
@@ -65,7 +71,10 @@ class Admission:
         reserved_share = 0.0
         if now < self._contended_at + RESERVE_DURATION_S:
             reserved_share = ratio_to_mean**USAGE_EXPONENT * self._compute_reserved_share()
-        if not must_yield and self._has_capacity(tenant, heaviest_share, reserved_share, is_retry):
+        if not must_yield and self._has_capacity(
+            tenant, heaviest_share, reserved_share, is_retry, now
+        ):
+            self._retried_us += is_retry * tenants.estimate_program_us(tenant)
             return None
         if not is_retry:
             tenants.record_rejection(tenant)
@@ -73,9 +82,12 @@ class Admission:
                 self._contended_at = now
                 self._lightest_rejection.record_rejection(tenant, now)
         has_others = len(tenants.by_name) > 1
-        if must_yield or (has_others and self._has_capacity(tenant, 0.0, 0.0, is_retry)):
-            return Rejection("tenant_share", RETRY_AFTER_S)
-        return Rejection("backlog", RETRY_AFTER_S)
+        is_share = must_yield or (
+            has_others and self._has_capacity(tenant, 0.0, 0.0, is_retry, now)
+        )
+        if not is_retry:
+            self._rejected_at = now
+        return Rejection("tenant_share" if is_share else "backlog", RETRY_AFTER_S)
 
     def check_excess(
         self, tenant: Tenant, is_above_share: bool, has_long_outputs: bool
@@ -99,7 +111,7 @@ class Admission:
 
     def update(self) -> None:
         """Apply the tenants' last measurement."""
-        total = self._tenants.total
+        total, self._retried_us = self._tenants.total, 0.0
         self.queue_load = self.compute_queue_load(total.backlog_us)
         if self.queue_load <= MIN_QUEUE_LOAD:
             self.peak_foreground_rate = 0.0
@@ -125,17 +137,30 @@ class Admission:
         return min(MIN_RESERVED_SHARE + unmeasured_load / self.compute_limit(), MAX_RESERVED_SHARE)
 
     def _has_capacity(
-        self, tenant: Tenant, heaviest_share: float, reserved_share: float, is_retry: bool
+        self,
+        tenant: Tenant,
+        heaviest_share: float,
+        reserved_share: float,
+        is_retry: bool,
+        now: float,
     ) -> bool:
         load = self._tenants.total.add(self._tenants.heaviest_load, heaviest_share - 1)
         backlog_us = load.backlog_us + tenant.waiting_us - tenant.measured_waiting_us
         # A program takes minutes to reach the queue, so the last minute's growth counts twice.
         backlog_us += max(load.growth_us, 0)
-        limit = self.compute_limit()
+        limit, pending_us = self.compute_limit(), load.pending_us
+        has_backlog = self.queue_load >= NEGLIGIBLE_QUEUE_LOAD
+        has_rejected = now < self._rejected_at + RECENT_S
+        if has_backlog and has_rejected and not is_retry:
+            # In an overload, first calls wait, and hide the fan-outs that will follow them.
+            backlog_us += max(pending_us, 0)
+        elif not (has_backlog or has_rejected):
+            # The engines keep up with the first requests, whatever their estimates say.
+            pending_us = min(pending_us, self._retried_us)
         if is_retry:
             # Retries arrive in bulk, and are late already. So that they displace no program that
             # can finish on time, they are paced, and wait until the limit has room for all of them.
-            if load.pending_us > 1e6 * RETRY_AFTER_S * self.total_speed:
+            if pending_us > 1e6 * RETRY_AFTER_S * self.total_speed:
                 return False
             rejected_load = self.compute_queue_load(BACKLOG_PER_SERVICE * load.rejected_us)
             limit = max(limit - rejected_load, MIN_RETRY_QUEUE_LOAD)

@@ -250,7 +250,7 @@ class Tenants:
             self._recent_count += state.admitted_count
 
     def record_admission(self, tenant: Tenant, is_retry: bool) -> None:
-        service_us = self._estimate_program_us(tenant)
+        service_us = self.estimate_program_us(tenant)
         if is_retry:
             tenant.load.rejected_us = max(tenant.load.rejected_us - service_us, 0.0)
         tenant.usage_count += 1
@@ -289,7 +289,7 @@ class Tenants:
                 tenant.load.pending_us = 0.0
 
     def record_rejection(self, tenant: Tenant) -> None:
-        tenant.load.rejected_us += self._estimate_program_us(tenant)
+        tenant.load.rejected_us += self.estimate_program_us(tenant)
 
     def compute_usage_ratio(self, tenant: Tenant) -> float:
         """Return the weighted usage of `tenant` over that of the heaviest tenant, at most 1."""
@@ -379,7 +379,7 @@ class Tenants:
                 ratio = tenant.settings.weight * sums.usage_us / sums.weighted_us
             tenant.relative_weight = min(max(ratio, 1 / MAX_WEIGHT_RATIO), MAX_WEIGHT_RATIO)
 
-    def _estimate_program_us(self, tenant: Tenant) -> float:
+    def estimate_program_us(self, tenant: Tenant) -> float:
         """Return the mean service of the tenant's programs. The shard's mean counts as one.
 
         Programs of the last `RECENT_S` do not count, because they have hardly been served.
