@@ -1,6 +1,7 @@
 """Open bugs in which a call fails although a server can run it."""
 
 from plas.scheduler.state.retries import OUTAGE_CALL_COUNT
+from tests.balancing.test_balancer import build_fleet
 from tests.known_issues.marks import check_promise, mark_open_bug
 from tests.scheduler.test_retry_limits import run_with_errors
 
@@ -14,3 +15,14 @@ def test_calls_survive_ten_minutes_of_errors_that_spare_the_canary(harness):
     statuses = {harness.get_call("c0").status for harness.program_id in program_ids}
     with check_promise():
         assert statuses == {"completed"}
+
+
+@mark_open_bug("a loan for a variant ignores capabilities")
+def test_shard_borrows_a_server_with_both_the_adapter_and_a_tool_parser():
+    fleet = build_fleet(1, 0)
+    fleet.add_engines((0, 0), 1, variants=("sql",), missing_capabilities=("tools",))
+    fleet.add_engines((1, 0), 1, variants=("sql",))
+    fleet.variant_needs[0, 0] = {"sql": 1}
+    fleet.run_for(2)
+    with check_promise():
+        assert fleet.engines["engine-2"] in fleet.list_engines((0, 0))

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import re
 import secrets
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
@@ -17,7 +18,7 @@ from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.server_info import ServerInfo, ServerKind, ServerSettings
 from plas.engine.adapter.template_probe import probe_disabled_thinking_effort, probe_inline_system
 from plas.engine.adapter.token_count import tokenize_with_effort
-from plas.engine.adapter.variants import update_variants
+from plas.engine.adapter.variants import add_evicted_variants, update_variants
 from plas.protocol.capabilities import CHAT_CAPABILITY, TOOLS_CAPABILITY
 from plas.runtime.ports import join_address
 
@@ -171,7 +172,9 @@ async def discover_server(
     if info.kind == reported_kind != "generic":
         info.response_model = (await probe_chat_template(client, info)).model
         await _test_options(client, info)
-    update_variants(info, await fetch_models(client))
+    update_variants(info, models := await fetch_models(client))
+    if sum(item.parent is not None for item in models) >= (info.max_adapter_count or math.inf):
+        add_evicted_variants(info, await _list_known_adapters(client, info))
     info.cache_tokens = settings.cache_tokens or info.cache_tokens
     info.max_num_seqs = settings.concurrency or info.max_num_seqs
     if info.cache_tokens is None:
@@ -351,6 +354,17 @@ async def _inspect_sglang(client: ServerClient, info: ServerInfo) -> None:
         warning = "returns tool calls as text; start it with --tool-call-parser NAME"
         info.record_missing_capability(TOOLS_CAPABILITY, warning)
     info.max_adapter_count = document.max_host_loras or document.max_loaded_loras or math.inf
+
+
+async def _list_known_adapters(client: ServerClient, info: ServerInfo) -> list[str]:
+    """Only SGLang's rejection of an unknown adapter names the evicted ones."""
+    try:
+        await send_plain_probe(client, info, f"{info.model}:{secrets.token_hex(8)}")
+    except ServerError as error:
+        cause = error.__cause__ if isinstance(error.__cause__, ServerError) else error
+        names = cause.full_message.partition("All loaded adapters: ")[2]
+        return re.findall(r"'([^']+)'", names)
+    return []
 
 
 async def _inspect_llama_cpp(client: ServerClient, info: ServerInfo) -> None:
