@@ -139,5 +139,15 @@ def check_input_token_counts(client, model):
         assert client.responses.retrieve(response.id) == response
 
 
+def test_count_of_a_follow_up_of_a_running_response_is_rejected(openai_client):
+    extra_body = {"simulation": {"output_tokens": 30_000}}
+    with create_response(openai_client, "a", extra_body, stream=True) as stream:
+        response_id = next(stream).response.id
+        next(event for event in stream if event.type == "response.output_text.delta")
+        with pytest.raises(openai.BadRequestError, match="has not completed"):
+            openai_client.responses.input_tokens.count(input="b", previous_response_id=response_id)
+        openai_client.responses.delete(response_id)
+
+
 def test_count_equals_the_usage(openai_client):
     check_input_token_counts(openai_client, "simulated")

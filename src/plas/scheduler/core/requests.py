@@ -450,7 +450,8 @@ class RequestHandler:
                 raise RequestError("call_not_found", message)
             record = ancestor
         known_ids = frozenset(request.known_ids)
-        return plan_page(program, record, request.page_has_output, known_ids, entries)
+        has_output = request.page_has_output and isinstance(record, CallSummary)
+        return plan_page(program, record, has_output, known_ids, entries)
 
 
 def _check_claimant(program: Program, call_id: str, claimant: str) -> None:

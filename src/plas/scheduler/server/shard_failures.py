@@ -9,11 +9,13 @@ from traceback import walk_tb
 
 from plas.protocol.engines import Work
 from plas.protocol.failures import record_failure
+from plas.protocol.routing import build_program_key
 from plas.protocol.wire import ShardRequest
 from plas.runtime.supervision import Backoff
 from plas.scheduler.state.entities import Attempt, EngineHandle, OpenCall, Program
 from plas.scheduler.state.hosts import HostLink
 from plas.scheduler.state.quarantine import Quarantine, Suspect, identify_request
+from plas.scheduler.state.reads import PendingRead
 from plas.store.interface import StoredProgram
 
 QUARANTINE_S = 600.0
@@ -51,6 +53,8 @@ def list_suspects(error: Exception) -> list[Suspect]:
             call = "call", value.program.key, value.record.call_id
         elif isinstance(value, (Program, StoredProgram)):
             program = "program", value.key
+        elif isinstance(value, PendingRead) and value.program_id:
+            program = "program", build_program_key(value.tenant, value.program_id)
         elif isinstance(value, HostLink):
             link = value
         elif isinstance(value, EngineHandle) and link is not None:
