@@ -79,7 +79,7 @@ class Harness:
         self.shard = self.acquire_shard(0)
         self.host = self.add_host(**spec_fields or {})
 
-    def acquire_shard(self, epoch):
+    def acquire_shard(self, epoch, **arguments):
         acquisition = self.database.acquire_shard(0, epoch, epoch + 1)
         return Shard(
             0,
@@ -90,6 +90,7 @@ class Harness:
             acquisition,
             self.log_limits,
             create_policy=create_policy,
+            **arguments,
         )
 
     def fail_over(self):

@@ -68,6 +68,22 @@ def test_merged_totals_count_once_and_are_durable(build_harness):
     assert latest[0] in harness.get_usage_records()
 
 
+def test_work_after_a_recovery_adds_to_the_later_totals_of_an_heir(harness):
+    harness.submit("before")
+    harness.host.complete_next()
+    [record] = harness.get_usage_records()
+    inherited = UsageRecord(record.origin, "t", TenantUsage(call_count=100))
+    for origin in (1000, 2000):
+        arguments = {"usage_origin": origin, "recovery_version": 1}
+        harness.shard = harness.acquire_shard(harness.shard.epoch, **arguments)
+        harness.host.attach()
+        harness.submit(f"after-{origin}")
+        harness.complete_all()
+    records = harness.get_usage_records()
+    assert sum_usage([*records, inherited])["t"].call_count == 102
+    assert [item.origin for item in records] == [record.origin, 1000]
+
+
 def test_cancelled_call_counts_the_prompt_tokens_without_prefill_as_cached(harness):
     harness.submit("c0", token_count=100)
     [dispatch] = harness.host.take_commands(Dispatch)

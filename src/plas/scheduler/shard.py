@@ -105,7 +105,7 @@ class Shard:
         quarantine: Quarantine | None = None,
         replay: Replay | None = None,
     ) -> None:
-        """`usage_origin` must be random. A log that already has an origin keeps its own.
+        """`usage_origin` must be random. A log keeps its own origins until a recovery.
 
         A caller that passes the `replay` of the log must next exhaust `take_over_programs`.
         """
@@ -125,6 +125,8 @@ class Shard:
         self.hosts.recovery_version = recovery_version
         is_stepwise = replay is not None
         replay = replay or Replay(acquisition.records if acquisition else ())
+        if replay.shard and replay.shard.recovery_version != recovery_version:
+            replay.replace_usage_origins(usage_origin)
         record = replay.shard or ShardRecord(usage_origin - 1, "")
         self.lost_hosts: tuple[LostHost, ...] = record.lost_hosts
         self.peak_node_counts = record.peak_node_counts
@@ -537,6 +539,7 @@ class Shard:
             time_scale=self._time_scale,
             missed_uptime_s=self._late_changes.missed_uptime_s,
             diverted_until_uptime_s=self.diversions.until_uptime_s,
+            recovery_version=self.hosts.recovery_version,
             legacy_outages=self.retention_clock.legacy_outages,
             unreported_attempts=tuple(self._usage.unreported_attempts.values()),
             import_positions=tuple(resize.exporter.import_positions.values()) if resize else (),

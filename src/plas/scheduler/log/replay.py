@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator
 
 import msgspec
+from msgspec.structs import replace
 
 from plas.protocol.usage import UsageRecord
 from plas.scheduler.state.commits import encode_record
@@ -105,6 +106,24 @@ class Replay:
             return ()
         fields = shard.usage_origin, shard.had_servers, shard.context_tokens, shard.context_lost_at
         return shard.pools or (PoolRecord(shard.model, *fields),)
+
+    def replace_usage_origins(self, first_origin: int) -> None:
+        """Count further work apart from the totals so far.
+
+        After a restore, another shard can have inherited a later version of those.
+        """
+        assert self.shard is not None
+        pools = self.list_pools()
+        origins = {pool.usage_origin: first_origin + index for index, pool in enumerate(pools)}
+        self.shard = replace(
+            self.shard,
+            usage_origin=max(origins.values()),
+            pools=tuple(replace(pool, usage_origin=origins[pool.usage_origin]) for pool in pools),
+            unreported_attempts=tuple(
+                replace(item, usage_origin=origins[item.usage_origin])
+                for item in self.shard.unreported_attempts
+            ),
+        )
 
 
 def _apply_entry(programs: dict[str, _LoggedProgram], entry: Entry[msgspec.Raw]) -> None:

@@ -366,6 +366,8 @@ class ShardRecord(Record):
     import_positions: tuple[ImportPosition, ...] = ()
     diverted_until_uptime_s: float = 0.0
     """That of `Diversions`."""
+    recovery_version: int = 0
+    """That of the store when the origins in `pools` were chosen."""
 
 
 class TransferredKeysRecord(Record):
