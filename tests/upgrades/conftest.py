@@ -1,8 +1,24 @@
+import subprocess
+from pathlib import Path
+
 import pytest
 
 from tests.upgrades.next_release import write_next_release
+
+PREVIOUS_RELEASE_COMMIT = "2211888401b92e8444d2ab89323f316b5a86fb9c"
+"""Release 0.5.0, whose protocol is `MIN_PROTOCOL_VERSION`."""
 
 
 @pytest.fixture(scope="package")
 def next_release(tmp_path_factory):
     return write_next_release(tmp_path_factory.mktemp("next-release"))
+
+
+@pytest.fixture(scope="package")
+def previous_release(tmp_path_factory):
+    """Its source directory, from the Git history. It runs with this release's dependencies."""
+    directory = tmp_path_factory.mktemp("previous-release")
+    command = ["git", "-C", Path(__file__).parents[2], "archive", PREVIOUS_RELEASE_COMMIT, "src"]
+    archive = subprocess.check_output(command)
+    subprocess.run(["tar", "-x", "-C", directory], input=archive, check=True)
+    return directory / "src"
