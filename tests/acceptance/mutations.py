@@ -31,8 +31,8 @@ MUTATIONS = (
     (
         "check_charge",
         "scheduler/state/usage.py",
-        "return report.service_us",
-        "return 1 + report.service_us",
+        "return max(min_charge_us,",
+        "return 1 + max(min_charge_us,",
     ),
     (
         "check_reruns",

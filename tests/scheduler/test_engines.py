@@ -119,6 +119,14 @@ def test_call_that_is_aborted_through_no_fault_of_its_own_never_fails(harness):
     assert harness.get_call("c0").status == "completed"
 
 
+def test_lost_attempt_is_charged_the_recomputes_beyond_its_ceiling(harness):
+    harness.submit("c0")
+    bound_us = 2 * harness.host.commands[-1].ceiling_us
+    harness.host.complete_next(outcome="lost", service_us=5, unconfirmed_service_us=bound_us)
+    harness.host.complete_next(service_us=7)
+    assert harness.get_service_us() == 12 + bound_us
+
+
 @pytest.mark.parametrize(("other_tokens", "status"), [(32_000, "failed"), (64_000, "completed")])
 def test_context_overflow_is_retried_only_on_a_larger_engine(build_harness, other_tokens, status):
     harness = build_harness(spec_fields={"context_tokens": 32_000})

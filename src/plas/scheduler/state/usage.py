@@ -32,9 +32,9 @@ UsageKey = tuple[int, str]
 
 def compute_charge_us(report: Finished, ceiling_us: int) -> int:
     """Return an upper bound of the work of an attempt with `ceiling_us`."""
-    if report.outcome == "lost":
-        return ceiling_us
-    return report.service_us + report.unconfirmed_service_us
+    # The bound of a server's recomputes can pass the ceiling before the next grant arrives.
+    min_charge_us = ceiling_us if report.outcome == "lost" else 0
+    return max(min_charge_us, report.service_us + report.unconfirmed_service_us)
 
 
 class UsageTotals:
