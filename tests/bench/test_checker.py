@@ -258,6 +258,17 @@ def test_proved_bound_rises_with_a_loss_of_engines_during_the_wait(loss_at, expe
     assert list_violations_of_proved_bound(run, *samples) == expected
 
 
+@pytest.mark.parametrize("add_wait", [add_wait_seen_by_client, add_wait_seen_in_ledger])
+@pytest.mark.parametrize("has_outage", [False, True])
+@pytest.mark.parametrize(("raised_at", "expected"), [(19.0, []), (24.0, []), (26.0, ["P5"])])
+def test_call_keeps_the_bound_at_its_admission(add_wait, has_outage, raised_at, expected):
+    run = Run()
+    add_wait(run, 210)
+    run.records += [Outage("kill", "gateway", 25.5, 26.5)] * has_outage
+    sample = ProvedBounds(raised_at, [(None, 400.0)])
+    assert list_violations_of_proved_bound(run, sample) == expected
+
+
 @pytest.mark.parametrize(
     ("depends_on", "result_at", "expected"),
     [((), 170.0, []), ((), 30.0, ["P5"]), (("c",), 400.0, ["P5"])],

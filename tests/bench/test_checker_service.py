@@ -71,6 +71,14 @@ def test_first_attempt_is_not_lost_without_a_fault():
     assert run.list_failed_checks() == ["rerun"]
 
 
+@pytest.mark.parametrize(("prefixes", "expected"), [(("host-2/",), []), ((), ["rerun"])])
+def test_attempt_without_a_line_is_lost_only_with_an_engine(prefixes, expected):
+    run = Run()
+    run.ledger[2:] = [build_line(6.0, "b", 2000, attempt=2)]
+    run.records.append(Outage("kill", "node", 4.5, 5.0, prefixes))
+    assert run.list_failed_checks() == expected
+
+
 @pytest.mark.parametrize("reported_us", [0, 1000])
 @pytest.mark.parametrize(("excess_us", "expected"), [(0, []), (1, ["overcharge"])])
 def test_displacement_excuses_a_retry_and_its_own_bound(reported_us, excess_us, expected):

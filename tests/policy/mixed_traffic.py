@@ -16,7 +16,6 @@ from plas.bench.simulator.settings import EngineFailure, SimulationSettings
 from plas.bench.simulator.shard import ShardSimulation
 from plas.bench.simulator.stock_engine import StockEngine
 from plas.bench.workload import WorkloadCall, WorkloadProgram, write_workload
-from plas.engine.adapter.attempt import compute_call_service_us
 from plas.engine.simulated.context_store import ContextStore
 from plas.protocol.calls import Submit, Wait
 from plas.protocol.engines import Finished
@@ -85,15 +84,6 @@ def draw_settings(rng):
     )
 
 
-def measure_visible_work_us(engine, report):
-    """Omit the recompute after the server has preempted a request, which its usage hides."""
-    dispatch = engine._sent.get(report.attempt_id)
-    if not dispatch or report.prefill_tokens <= dispatch.prompt_tokens - report.cached_tokens:
-        return report.service_us
-    token_counts = dispatch.prompt_tokens, report.cached_tokens, report.decode_tokens
-    return compute_call_service_us(*token_counts)
-
-
 class MixedTraffic(ShardSimulation):
     def __init__(self, seed, directory):
         self.rng = rng = random.Random(seed)
@@ -135,7 +125,7 @@ class MixedTraffic(ShardSimulation):
             for report in engine._backend.reports:
                 if type(report) is Finished:
                     self.counts[report.outcome] += 1
-                    self._work_us[report.attempt_id] += measure_visible_work_us(engine, report)
+                    self._work_us[report.attempt_id] += report.service_us
             deliver_output(engine, now)
 
         with (

@@ -231,6 +231,10 @@ class Evidence:
             if outage.started_at <= end and outage.ended_at >= start
         ]
 
+    def find_engine_losses(self, start: float, end: float) -> list[Outage]:
+        """Return the outages that can have cost an attempt whose engine no ledger line names."""
+        return [outage for outage in self.find_outages(start, end) if outage.lost_engine_prefixes]
+
     def find_engine_outages(self, earlier: AttemptLog, later: AttemptLog) -> list[Outage]:
         """Return the faults that can have cost `earlier` its engine before `later` started."""
         start = earlier.samples[-1].at - LEDGER_INTERVAL_S - self.max_clock_skew_s

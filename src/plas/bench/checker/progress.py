@@ -13,6 +13,7 @@ from plas.bench.checker.evidence import (
     Violation,
     build_violation,
 )
+from plas.bench.checker.proved_bounds import SAMPLE_INTERVAL_S
 
 
 def find_waits(
@@ -95,15 +96,18 @@ def check_proved_bound(evidence: Evidence, program: ProgramLog) -> Iterator[Viol
         for call_id, call in program.calls.items()
     }
     if not any(
-        (end - start) * time_scale > _find_proved_bound_s(evidence, start, end, 0)
-        for start, end in chain.from_iterable(waits.values())
+        (end - start) * time_scale
+        > _find_proved_bound_s(evidence, _find_admission(program, call_id), end, 0)
+        for call_id, call_waits in waits.items()
+        for start, end in call_waits
         if (end - start) * time_scale > threshold_s
     ):
         return
     cancel_times = _find_cancelled_promotions(program, threshold_s / time_scale)
     for start, end, call_ids in _find_program_waits(program, waits, cancel_times):
         prompt_tokens = max(_get_prompt_tokens(program.calls[call_id]) for call_id in call_ids)
-        bound_s = _find_proved_bound_s(evidence, start, end, prompt_tokens)
+        admission = min(_find_admission(program, call_id) for call_id in call_ids)
+        bound_s = _find_proved_bound_s(evidence, admission, end, prompt_tokens)
         if message := _describe_excess(evidence, start, end, "worst_case_bound_s", bound_s):
             yield build_violation("P5", program, min(call_ids), message)
             return
@@ -117,20 +121,30 @@ def _get_prompt_tokens(call: CallLog) -> float:
     )
 
 
+def _find_admission(program: ProgramLog, call_id: str) -> tuple[float, float]:
+    """Return the interval in which the call was admitted."""
+    submitted_at = program.calls[call_id].find_earliest_admission()
+    return submitted_at, program.find_latest_admission(submitted_at)
+
+
 def _find_proved_bound_s(
-    evidence: Evidence, start: float, end: float, prompt_tokens: float
+    evidence: Evidence, admission: tuple[float, float], end: float, prompt_tokens: float
 ) -> float:
     """Return the configuration's bound, or the one that the cluster reported if that is lower.
 
-    The latter is the highest from the last sample before `start` to the first after `end`.
+    The latter is the one at `admission`. Only a loss of engines before `end` excuses a higher one.
     """
-    samples = evidence.proved_bounds
-    first, last = (
-        bisect(samples, time, key=lambda sample: sample.at) for time in sorted((start, end))
-    )
-    reported_s = max(
-        sample.get_bound_s(prompt_tokens) for sample in samples[max(first - 1, 0) : last + 1]
-    )
+    samples, intervals = evidence.proved_bounds, [admission]
+    for outage in evidence.find_engine_losses(admission[0], end):
+        intervals.append((max(outage.started_at, admission[0]), min(outage.ended_at, end)))
+    reported_s = 0.0
+    for start, stop in intervals:
+        first, last = (
+            max(1, bisect(samples, time, key=lambda sample: sample.at))
+            for time in (start, max(start, stop) + SAMPLE_INTERVAL_S)
+        )
+        for sample in samples[first - 1 : last]:
+            reported_s = max(reported_s, sample.get_bound_s(prompt_tokens))
     excess_ratio = _measure_excess_ratio(evidence, end)
     configured_s = evidence.configured_bound.compute_bound_s(
         evidence.bounds, prompt_tokens, excess_ratio, evidence.has_batch_programs

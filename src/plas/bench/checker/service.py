@@ -73,7 +73,8 @@ def _find_returned_attempts(evidence: Evidence, call: CallLog) -> dict[int, tupl
         wait_s = (started_at - waiting_since) * bounds.time_scale
         # One wait explains one return. Further attempts without work need a fault.
         is_explained = attempt.number == earlier_number + 1 or (
-            attempt.number > earlier_number and evidence.find_outages(waiting_since, started_at)
+            attempt.number > earlier_number
+            and evidence.find_engine_losses(waiting_since, started_at)
         )
         if is_explained and wait_s >= bounds.promotion_threshold_s:
             returned[earlier_number] = (waiting_since, started_at + skew_s)
@@ -100,12 +101,13 @@ def find_lost_attempts(evidence: Evidence, call: CallLog) -> set[int]:
     if (attempt_count := call.count_attempts()) <= 1:
         return set()
     waits = _find_returned_attempts(evidence, call).items()
-    returned = {number for number, wait in waits if not evidence.find_outages(*wait)}
+    returned = {number for number, wait in waits if not evidence.find_engine_losses(*wait)}
     numbers = set(range(1, attempt_count)).difference(returned, call.returned_numbers)
     if call.attempts and call.attempts[-1].number == attempt_count:
         return numbers  # `check_reruns` requires a fault for each.
     ended_at = call.results[0].at if call.results else math.inf
-    return numbers if evidence.find_outages(call.find_earliest_admission(), ended_at) else set()
+    has_loss = evidence.find_engine_losses(call.find_earliest_admission(), ended_at)
+    return numbers if has_loss else set()
 
 
 def _compute_unused_grant_us(evidence: Evidence, call: CallLog, number: int) -> int:
@@ -139,12 +141,7 @@ def check_service_ceiling(evidence: Evidence, program: ProgramLog) -> Iterator[V
         if call.results and call.results[0].status != "completed":
             if (last_number := call.count_attempts()) in call.ceilings_us:
                 numbers |= {last_number} - set(call.returned_numbers)  # An interrupted request.
-            elif any(
-                outage.lost_engine_prefixes
-                for outage in evidence.find_outages(
-                    call.find_earliest_admission(), call.results[0].at
-                )
-            ):
+            elif evidence.find_engine_losses(call.find_earliest_admission(), call.results[0].at):
                 allowance_us += evidence.max_ceiling_us  # A lost host has written no line.
         allowance_us += sum(
             us for number, us in call.unreported_us.items() if number not in numbers
@@ -176,7 +173,7 @@ def check_reruns(evidence: Evidence, program: ProgramLog) -> Iterator[Violation]
         if call.attempts and (numbers := set(range(1, call.attempts[0].number)) - returned):
             submitted_at = call.find_earliest_admission()
             started_at = call.attempts[0].samples[0].at + evidence.max_clock_skew_s
-            if not evidence.find_outages(submitted_at, started_at):
+            if not evidence.find_engine_losses(submitted_at, started_at):
                 messages.append(f"attempt {min(numbers)} was lost without a fault")
         for earlier, later in pairwise(call.attempts):
             if message := _explain_illegal_rerun(
