@@ -330,6 +330,7 @@ class Clients:
             }
             is_new_release = not self.fleet.is_old_release
             copy_count = 2 if (has_id or has_twin) and random.random() < 0.2 else 1
+            labels["copy_count"] = copy_count
             requests = [self.retry_request(*arguments, **labels) for _ in range(copy_count)]
             reply = (await asyncio.gather(*requests))[0]
             if not reply.get("is_done"):
