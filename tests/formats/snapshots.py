@@ -9,6 +9,7 @@ from pathlib import Path
 DIRECTORY = Path(__file__).parent
 COMMAND = "python -m tests.formats"
 GATES = {
+    "protocol.AbandonCall.07": "gateway/owners.py",
     "protocol.Error.01|'internal_error'": "scheduler/server/messages.py",
     "protocol.FromScheduler|protocol.Probe": "scheduler/server/driver.py",
     "protocol.Probe": "scheduler/server/driver.py",

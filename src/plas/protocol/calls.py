@@ -256,6 +256,9 @@ class AbandonCall(Request):
     claimant: str
     """That of `GetCall`."""
     retry_key: bytes
+    is_waiting: bool = False
+    """The request `request_id` has not ended, but its gateway has dropped the result, and will ask
+    for it again. A retry gets the result only after an `Unsubscribe` or that gateway's failure."""
 
 
 class SupplyPrompt(Request):
