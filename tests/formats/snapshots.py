@@ -76,6 +76,24 @@ DROPPABLE_FIELDS = {
     "scheduler.AbandonmentRecord.03": "without it, a new owner cancels the call after 60 s",
     "scheduler.AttemptRecord.11": "without it, a recovered store charges a lost dispatch's ceiling",
     "scheduler.ShardRecord.17": "without it, the shard takes new usage origins once more",
+    **dict.fromkeys(
+        (
+            "gateway.ResponseId.10",
+            "protocol.Admitted.09",
+            "protocol.Call.22",
+            "protocol.Submit.43",
+            "scheduler.CallSummary.21",
+        ),
+        "without it, a follow-up is not checked against a restore",
+    ),
+    **dict.fromkeys(
+        ("protocol.AttachedEngine.10", "protocol.EngineSpec.16", "protocol.ModelSummary.06"),
+        "without it, calls do not wait for a model's first adapter",
+    ),
+    **dict.fromkeys(
+        ("protocol.Ping.12", "scheduler.PositionRecord.witnessed_positions"),
+        "without it, no other cell reveals a rollback",
+    ),
     "scheduler.CallRecord.31": "without it, the prompt counts as retained",
     "scheduler.CallSummary.20": "without it, the prompt counts as retained",
 }

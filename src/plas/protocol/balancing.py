@@ -26,6 +26,7 @@ class AttachedEngine(msgspec.Struct, array_like=True, gc=False):
     is_context_assumed: bool = False
     """The server states no context length, so it can be shorter than `context_tokens`."""
     missing_capabilities: tuple[str, ...] = ()
+    can_add_variants: bool = False
 
 
 class PoolReport(msgspec.Struct, array_like=True, gc=False):
@@ -79,6 +80,8 @@ class ModelSummary(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """Those of all `PoolReport`s, which a shard that a resize has added cannot know otherwise."""
     capabilities: dict[str, int] = {}
     """For each capability that they have, the longest context among the engines that do."""
+    can_add_variants: bool = False
+    """Whether that holds for any of them."""
 
 
 class BalancerReply(Message):

@@ -178,6 +178,8 @@ class Submit(Request):
     retry_count: int = 0
     """Of an SDK's diverted retry. It starts a program despite `requires_program` if the shard has
     rejected the previous attempt."""
+    parent_recovery_version: int | None = None
+    """The `Call.recovery_version` that `parent` must have, if a response ID has named it."""
 
 
 class GetCall(Request):
@@ -350,6 +352,10 @@ class Call(msgspec.Struct, array_like=True, gc=False):
     """That of `Finished`."""
     is_batch: bool = False
     """That of its program."""
+    recovery_version: int = 0
+    """The store's when the call became final, or the current one. It is 0 before fleet version 6.
+
+    It tells an output apart from another one of the same call that a restore has rolled back."""
 
 
 class CallHashes(msgspec.Struct, array_like=True, gc=False):
@@ -390,6 +396,7 @@ class Admitted(Reply):
     response_id: bytes = b""
     """This field and the two before it are those of the call's first `Submit`."""
     is_batch: bool = False
+    recovery_version: int = 0
 
 
 class AdmissionPending(Reply):

@@ -47,6 +47,8 @@ class EngineSpec(msgspec.Struct, array_like=True, gc=False):
     """What the adapter has measured on a real server, whose `host_tier` is None."""
     missing_capabilities: dict[str, str] = {}
     """By each capability that a real server lacks, a message with its URL and the remedy."""
+    can_add_variants: bool = False
+    """Whether a real server can list a further name without a restart, or that is unknown."""
 
 
 class Command(Message):

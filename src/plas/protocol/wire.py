@@ -84,6 +84,8 @@ class Ping(Message):
     schedulers: dict[str, ConfigStatus] | None = None
     """By advertised address, the schedulers that this node hears, which do not hear each other.
     None if it is not known yet, or the cell is not the node's own."""
+    is_witness: bool = False
+    """The sender is a scheduler of another cell, which keeps `positions` across its restarts."""
 
 
 class WatchConnection(Message):

@@ -54,8 +54,10 @@ class ResponseId(msgspec.Struct, gc=False, array_like=True):
     """Only releases 0.3.0 and 0.4.0 have set it. It selects among equal call IDs of a program."""
     has_input_tools: bool = False
     is_diverted: bool = False
-    """That of `Submit`, from fleet version 6 on. These three are omitted if unset, so that a
-    resubmission gets an earlier release's ID."""
+    """That of `Submit`, from fleet version 6 on. Fields from `model_index` on are omitted if
+    unset, so that a resubmission gets an earlier release's ID."""
+    recovery_version: int = 0
+    """That of `Call`."""
 
     def encode(self) -> str:
         fields = list(msgspec.structs.astuple(self))

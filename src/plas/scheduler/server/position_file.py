@@ -33,6 +33,8 @@ class PositionRecord(msgspec.Struct):
     slot_map: SlotMap
     owner: tuple[str, int]
     """The `fleet_id` and the cell."""
+    witnessed_positions: dict[int, list[ShardPosition]] = {}
+    """By cell, those that the owners in another cell have announced."""
 
 
 def build_default_path(config_path: Path, cell: int, scheduler_name: str) -> Path:

@@ -261,6 +261,8 @@ class CallSummary(Record):
     request_hash: bytes | None = None
     variant: str = ""
     retains_prompt: bool = True
+    recovery_version: int = 0
+    """That of its `Call`."""
 
 
 def get_client_id(call: CallRecord | CallSummary) -> str:
