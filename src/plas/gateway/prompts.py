@@ -88,6 +88,8 @@ class CallInput(msgspec.Struct, gc=False):
     depends_on: tuple[str, ...] = ()
     has_parent_tools: bool = False
     """The parent's prompt holds `tools_message` already."""
+    is_copy: bool = False
+    """`messages` start with a parent's conversation, whose length the shard limits."""
     separator: bytes = b","
     """This joins `messages` for hashing, so that a span of the body can stand for several."""
     keys: PromptKeys | None = None
@@ -350,7 +352,7 @@ def _decode_new_messages(call: CallInput, is_incremental: bool) -> list[ChatMess
     """Return the messages after the base if `is_incremental`, and otherwise all of them."""
     encoded_messages, keys = call.messages, call.keys
     count = len(encoded_messages)
-    if count > MAX_MESSAGE_COUNT:
+    if count > MAX_MESSAGE_COUNT and not call.is_copy:
         raise build_message_count_error(count)
     last_messages, call.decoded_messages = call.decoded_messages, []
     if is_incremental and keys and keys.base_key:

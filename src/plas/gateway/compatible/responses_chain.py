@@ -245,4 +245,5 @@ def _copy_prompt(
         hashed_messages=(),
         parent=None,
         has_parent_tools=False,
+        is_copy=True,
     )

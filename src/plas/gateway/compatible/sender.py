@@ -113,6 +113,13 @@ class CompletionSender(CallSender):
         lookup.call_digest = compute_model_digest(self.compute_call_digest(), model)
         return (yield from self._send_lookup(lookup))
 
+    def is_fork(self) -> bool:
+        """Return whether the request's headers put it outside the program of its parent."""
+        parent = self.identity.parent
+        if parent is not None and self.explicit_program_id not in (None, parent.program_id):
+            return True
+        return bool(self.find_fork_root())
+
     def find_fork_root(self) -> str | None:
         """Return the request's session if it has other call IDs than the program of its parent."""
         parent, session = self.identity.parent, self.session
@@ -172,7 +179,7 @@ class CompletionSender(CallSender):
 
     def compute_body_macs(self) -> Steps[list[bytes]]:
         request = yield from self.translate(self.decode, self.body)
-        body_macs, is_fork = [], bool(self.find_fork_root())
+        body_macs, is_fork = [], self.is_fork()
         for hashes_ignored_fields in {False, request.call.has_ignored_fields()}:
             call = replace(request.call, hashes_ignored_fields=hashes_ignored_fields)
             submit = self.gateway.prompts.hash_call(self.tenant, call, True)

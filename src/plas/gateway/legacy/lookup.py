@@ -109,7 +109,7 @@ def _matches_completion(
     def hash_request() -> Submit:
         submit = _hash_call(sender, request.call)
         if version == 4:
-            submit.body_mac = request.bind_body_mac(submit.body_mac, bool(sender.find_fork_root()))
+            submit.body_mac = request.bind_body_mac(submit.body_mac, sender.is_fork())
         elif parent is not None:
             submit.body_mac = bind_instructions(submit.body_mac, parent.new_instructions)
         return submit

@@ -21,7 +21,6 @@ from plas.gateway.compatible.programs import (
 from plas.gateway.compatible.requests import Api, CompletionRequest, Parent
 from plas.gateway.compatible.sender import CompletionSender
 from plas.gateway.context import Gateway
-from plas.gateway.errors import build_request_error
 from plas.gateway.fallback_roots import locate_root, wait_while
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import (
@@ -245,15 +244,10 @@ class Submission(CompletionSender):
             submit.is_retry = is_sdk_retry(self.headers)
             submit.is_first_send = not self.headers.get(PROXY_REQUEST_ID_HEADER)
         if parent is not None:
-            if program_id not in (None, parent.program_id):
-                raise build_request_error(
-                    f"`previous_response_id` belongs to program {parent.program_id!r}, "
-                    f"but a header names program {program_id!r}"
-                )
-            submit.program_id = self._select_parent_program()
+            submit.program_id = program_id or self._select_parent_program()
             table = self.gateway.owners.slot_map.model_table
             submit.parent_model = table.get_model_name(parent.model_index)
-            submit.body_mac = request.bind_body_mac(submit.body_mac, bool(self.find_fork_root()))
+            submit.body_mac = request.bind_body_mac(submit.body_mac, self.is_fork())
         if self.is_inferred:
             self._infer_program(request, submit)
         return submit

@@ -300,6 +300,7 @@ class RequestHandler:
         submission.reserve_scan(self._commits, program, len(program.history))
         record = call.record if isinstance(call, OpenCall) else call
         program.record.deleted_indexes |= {record.index}
+        program.deletion_call_count = program.record.call_count
         if (
             program.record.is_inferred
             and len(program.record.deleted_indexes) == program.record.call_count

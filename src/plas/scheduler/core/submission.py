@@ -287,12 +287,20 @@ def build_dropped_prompt_error(call_id: str) -> RequestError:
 
 
 def _find_base(program: Program, base_key: PromptKey, is_volatile: bool) -> str:
-    """A volatile call needs only the segments of its base, because its gateway has the text."""
-    last = program.last_completed
-    if last is not None and last.prompt_key == base_key and (is_volatile or not last.is_volatile):
+    """A volatile call needs only the segments of its base, because its gateway has the text.
+
+    A prompt from before a deletion is no base, since it can have a reference to the deleted output.
+    """
+    last, outdated_count = program.last_completed, 0
+    if program.record.deleted_indexes:
+        if program.deletion_call_count is None:
+            program.deletion_call_count = program.record.call_count
+        outdated_count = program.deletion_call_count
+    elif last is not None and last.prompt_key == base_key and (is_volatile or not last.is_volatile):
         return last.call_id
     for summary in islice(iterate_newest_first(program), BASE_SEARCH_DEPTH):
         is_match = summary.prompt_key == base_key and summary.status == "completed"
+        is_match &= summary.index > outdated_count
         if is_match and (is_volatile or _has_stored_text(program, summary)):
             return summary.call_id
     raise RequestError("base_unknown", f"no recent call has the prompt key {base_key!r}")

@@ -160,6 +160,8 @@ class Program(msgspec.Struct, gc=False, eq=False):
     """If `is_deleted`, the status and the state of its row."""
     erased_call_count: int | None = None
     """An erasure follows the calls up to this index. None if the last one can precede its load."""
+    deletion_call_count: int | None = None
+    """The `call_count` at the last deletion of a call. None if that can precede its load."""
     decoded_chain: DecodedChain | None = None
     rejected_wait: RejectedWait | None = None
 
