@@ -42,7 +42,7 @@ close at once. A proxy whose clock is behind causes such 503s for that long afte
 
 - If the network delays a direct client's request and delivers it before the client's close, the gateway gets the same
   bytes at the same time as for a new request, which must take effect. Only the client can date it, as the SDK does.
-- A suspension of the gateway's machine stops the monotonic clock.
+- A suspension of the gateway's machine stops the monotonic clock, which the owner's next announcement [reveals](bugs/suspension-dates-change-late.md) if it lasted over 0.5 s.
 - In a resize, each exported page has the age of its program's last miss. A change whose slot has moved in a resize that
   has since ended gets 503 from its gateway. The first version did that for any moved slot: plain cancellations then often
   got 503 during a resize, and a miss in the source was still unknown to a request that began at the target.

@@ -73,13 +73,27 @@ def test_change_is_dated_before_a_delay_on_its_way_to_the_gateway(scripted, dela
 
 
 def test_one_delayed_announcement_does_not_make_a_change_look_older(scripted):
-    scheduler, wall_time = scripted.owner, 1000.0
+    scheduler = scripted.owner
     scripted.send("DELETE", "/v1/programs/p")
     request = scheduler.receive(calls.DeleteProgram)
-    scheduler.send(Announcement({0: 1}, [], wall_time=wall_time))
-    scheduler.send(Announcement({0: 1}, [], wall_time=wall_time - 500))
+    scheduler.send(Announcement({0: 1}, [], wall_time=-500))
     scheduler.send(Redirect(request.request_id, 0))
-    assert wall_time - 100 < scheduler.receive(calls.DeleteProgram).arrived_at <= wall_time
+    assert scheduler.receive(calls.DeleteProgram).arrived_at == pytest.approx(
+        request.arrived_at, abs=100
+    )
+
+
+@pytest.mark.parametrize("epoch", [1, 2])
+def test_change_keeps_its_time_across_a_suspension_of_the_gateway(scripted, epoch):
+    """A suspension shows only as a step of the owner's clock against the local one."""
+    scheduler, resumed_at = scripted.owner, 1000.0
+    scripted.send("DELETE", "/v1/programs/p")
+    request = scheduler.receive(calls.DeleteProgram)
+    scheduler.send(Announcement({0: epoch}, [], wall_time=resumed_at))
+    scheduler.send(Redirect(request.request_id, 0))
+    assert scheduler.receive(calls.DeleteProgram).arrived_at < request.arrived_at + 100
+    scripted.send("DELETE", "/v1/programs/later")
+    assert scheduler.receive(calls.DeleteProgram).arrived_at > resumed_at - 100
 
 
 @pytest.mark.parametrize("resize_id", [1, 3, None])

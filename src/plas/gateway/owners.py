@@ -179,8 +179,8 @@ class Owners:
         self._last_request_id = request.request_id = self._last_request_id + 1
         self._operations_by_id[request.request_id] = operation
         if isinstance(request, calls.ChangeRequest) and request.arrived_at is not None:
-            offset_s = operation.queue.owner.clock_offset_s
-            request = replace(request, arrived_at=request.arrived_at + offset_s)
+            arrived_at = operation.queue.owner.convert_time(request.arrived_at)
+            request = replace(request, arrived_at=arrived_at)
         if type(request) is Submit or type(request) is calls.CountTokens:
             request.table_version = self.slot_map.model_table.version or self._min_table_version
         connection.send(request, len(request.content) if type(request) is Submit else 0)

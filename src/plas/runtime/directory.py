@@ -42,6 +42,8 @@ PINGED_CELLS_PER_CHECK = 25
 while it owes a reply, so the pings per gateway and per scheduler do not grow with the fleet."""
 RECONNECT_INTERVAL_S = 0.1
 MAX_CLOCK_SAMPLES = 8
+MIN_CLOCK_STEP_S = 0.5
+"""An owner's clock that gains more between two announcements can reveal a local suspension."""
 STARTUP_CHECK_COUNT = 4
 """Before so many checks, a scheduler that has not been heard does not count as unreachable."""
 PAUSE_S = 4.0
@@ -58,8 +60,12 @@ class Owner(msgspec.Struct):
     has_gateway: bool = False
     recovery_version: int = 0
     commit_number: int = 0
-    clock_offsets_s: tuple[float, ...] = (0.0,)
+    clock_offsets_s: tuple[float, ...] = msgspec.field(
+        default_factory=lambda: (time.time() - time.monotonic(),)
+    )
     """Of its latest announcements. Each is too low by the delay of its announcement."""
+    clock_steps: tuple[tuple[float, float], ...] = ()
+    """The monotonic time and the size in seconds of the latest steps of `clock_offset_s`."""
     lost_at: float | None = None
     """Unless it serves the shard and has its store, the monotonic time since which it does not."""
     returned_at: float = 0.0
@@ -69,6 +75,20 @@ class Owner(msgspec.Struct):
     def clock_offset_s(self) -> float:
         """At most the lead of its `Announcement.wall_time` over the local monotonic clock."""
         return max(self.clock_offsets_s)
+
+    def record_clock_offset(self, offset_s: float, is_new_owner: bool) -> None:
+        if (step_s := offset_s - self.clock_offset_s) > MIN_CLOCK_STEP_S:
+            self.clock_steps = ((time.monotonic(), step_s), *self.clock_steps)[:MAX_CLOCK_SAMPLES]
+        earlier_offsets_s = () if is_new_owner else self.clock_offsets_s
+        self.clock_offsets_s = (offset_s, *earlier_offsets_s)[:MAX_CLOCK_SAMPLES]
+
+    def convert_time(self, local_time: float) -> float:
+        """Return at most the owner's `Announcement.wall_time` at the monotonic `local_time`.
+
+        The monotonic clock stops while the machine is suspended, so later steps do not count.
+        """
+        later_steps_s = sum(step_s for at, step_s in self.clock_steps if at >= local_time)
+        return local_time + self.clock_offset_s - later_steps_s
 
     def set_available(self, is_available: bool) -> None:
         if is_available and self.lost_at is not None:
@@ -361,10 +381,10 @@ class Directory:
                 owner.recovery_version = announcement.recovery_version
                 owner.commit_number = announcement.commit_numbers.get(shard, 0)
                 owner.has_store = announcement.has_store
-                owner.clock_offsets_s = (clock_offset_s,)
+                owner.record_clock_offset(clock_offset_s, is_new_owner=True)
                 self._on_owner_change(shard)
             elif owner.connection is connection:
-                owner.clock_offsets_s = (clock_offset_s, *owner.clock_offsets_s)[:MAX_CLOCK_SAMPLES]
+                owner.record_clock_offset(clock_offset_s, is_new_owner=False)
                 owner.commit_number = announcement.commit_numbers.get(shard, 0)
                 owner.has_slow_link = announcement.has_slow_link
                 owner.has_gateway = announcement.has_gateway
