@@ -148,6 +148,7 @@ the code of its time; [docs/design.md](../docs/design.md) describes today's.
 - [independent-review](independent-review.md): reviews by models that wrote none of the code.
 - [check-strictness](check-strictness.md): checks that were changed after they had failed.
 - [limits](limits.md): the proof or the failed attempt behind each limit of the promises.
+- [security-issues](security-issues.md): why each known issue of security and deleted text stays.
 - [external-assumptions](external-assumptions.md): assumptions about other systems.
 - [simulator](simulator.md): `plas simulate`.
 - [shared-store](shared-store.md): simulating a shared KV store and sessions.

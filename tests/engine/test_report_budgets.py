@@ -13,10 +13,11 @@ from plas.engine.adapter.conversation import assemble_conversation
 from plas.engine.host import group as group_module
 from plas.engine.host import result_spool
 from plas.engine.host.group import EngineGroup
-from plas.engine.host.result_window import WINDOW_BYTES, measure_finished
+from plas.engine.host.result_window import WINDOW_BYTES
 from plas.engine.host.stream_repeats import MAX_REPEATED_BYTES
 from plas.protocol.engines import Acknowledge, Finished, Progress, Snapshot, Stream
 from plas.protocol.frames import CommandFrame
+from plas.protocol.message_sizes import measure_finished
 from plas.protocol.sampling import Sampling
 from tests.engine import test_group
 from tests.engine.server_harness import PROMPT_PARTS, Harness, build_dispatch

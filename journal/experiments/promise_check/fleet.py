@@ -45,7 +45,10 @@ class Node:
         holder = subprocess.Popen(["unshare", "--net", "sleep", "3600"])
         while os.readlink(f"/proc/{holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
             time.sleep(0.01)
-        self.address, self.prefix = f"10.77.0.{len(fleet.nodes) + 9}", f"nsenter -t {holder.pid} -n"
+        self.address, self.prefix = (
+            f"198.18.0.{len(fleet.nodes) + 9}",
+            f"nsenter -t {holder.pid} -n",
+        )
         run_shell(
             f"ip link add v{self.name} type veth peer name eth0 netns {holder.pid} && "
             f"ip link set v{self.name} master br0 up && {self.prefix} sh -c "
@@ -114,7 +117,7 @@ class Fleet:
         self.models, self.are_faults_enabled, self.has_batch_tenant = ("large",), False, False
         run_shell(
             "ip link set lo up && ip link add br0 type bridge && "
-            "ip addr add 10.77.0.1/24 dev br0 && ip link set br0 up"
+            "ip addr add 198.18.0.1/24 dev br0 && ip link set br0 up"
         )
         for cell in (0, 1):
             for role, count in (("db", 3), ("sch", 2), ("gw", 2 - cell)):

@@ -1,7 +1,7 @@
 """Approximate encoded sizes of the messages that can be large, without encoding them."""
 
 from plas.protocol.calls import Call, CallState, Prompt, Results, TextDelta, TextDeltas
-from plas.protocol.engines import Dispatch, Progress
+from plas.protocol.engines import Dispatch, Finished, Progress
 from plas.protocol.frames import CommandFrame, ReportFrame
 from plas.protocol.moves import ProgramPage
 
@@ -10,9 +10,13 @@ MIN_BULK_BYTES = 64 << 10
 RESULT_OVERHEAD_BYTES = 256
 
 
-def measure_result(result: Call) -> int:
+def measure_finished(result: Call | Finished) -> int:
     output_bytes = len(result.text) + len(result.tool_calls) + len(result.reasoning)
-    return RESULT_OVERHEAD_BYTES + output_bytes + len(result.response_id) + len(result.token_data)
+    return RESULT_OVERHEAD_BYTES + output_bytes + len(result.token_data)
+
+
+def measure_result(result: Call) -> int:
+    return measure_finished(result) + len(result.response_id)
 
 
 def measure_deltas(message: object) -> int:

@@ -4,15 +4,10 @@ from collections import OrderedDict
 from collections.abc import Container, Iterable, Iterator
 
 from plas.protocol.engines import Finished
+from plas.protocol.message_sizes import measure_finished
 
 WINDOW_BYTES = 2 << 20
 MAX_SMALL_RESULT_BYTES = 64 << 10
-RESULT_OVERHEAD_BYTES = 256
-
-
-def measure_finished(result: Finished) -> int:
-    text_bytes = len(result.text) + len(result.reasoning) + len(result.tool_calls)
-    return RESULT_OVERHEAD_BYTES + text_bytes + len(result.token_data)
 
 
 class _Window:
