@@ -38,6 +38,22 @@ has attributed that yet. [eligibility](eligibility.md) has the simulated slowdow
 The median CPU time is now 9% above 0.5.0's for native calls and 10% for streams, so these changes added about 6% and 4%. A native call's median latency rose by 9 ms.
 [idle-cost](idle-cost.md#a-second-attempt) divides the time of a stream.
 
+## The policy
+
+`plas simulate` on 16 engines and fresh seeds. Each entry is the short programs' p99 slowdown, and no program was rejected.
+
+| Workload | Seed | 0.5.0 | 7d2a35cc | With the [fixed bound](fixed-bound.md) |
+|---|---|---|---|---|
+| `swing` at 0.60 | 9201 | 2.58 | 2.58 | 2.58 |
+| `rollouts` | 9202 | 2.75 | 2.74 | 2.74 |
+| `mixed-models` | 9203 | 2.62 | 2.63 | 2.63 |
+| Claude Code at 0.50 on `shared-cache-ssd`, four periods | 9204, 9206, 9207 | 2.59, 2.56, 2.71 | 2.85, 2.56, 2.73 | 2.74, 2.56, 2.73 |
+
+Claude Code's mean rose by 2.2%, and its worst seed by 6%. About 32 programs set that percentile, and these three seeds also chose the reserve's delay of 5 s. The first three rows
+ran before that delay and the change to admission, which need a tier and an overload. Mean completion times stayed within 0.3%.
+
+Two costs lie outside these workloads, each from one run. Claude Code on `tiered-cache` went from 2.21 to 2.32, and `swing` at 0.68 on 3 engines from 1.0% to 2.3% of rejected programs.
+
 ## Zone cuts
 
 With 09800773, two runs of stock SDKs on two replicated cells had 24 cuts of a zone, of 3 to 7 s each, and 13,801 requests on the

@@ -53,9 +53,9 @@ Each figure is one run, the last two on the seeds 9211 and 9210. A burst that ar
 ## Idle engines
 
 `tests/policy/random_fleet.py` had excused every wait under deadline placement unless all eligible engines were idle, and checked no rejection. It now
-excuses only a wait for a cached context, and adds shared prefixes, timeouts and a low limit on slots. Seeds 0 to 149 pass.
+excuses only the two short waits below, and adds shared prefixes, timeouts and a low limit on slots. The former policy fails 6 of its first 12 seeds.
 
-Instead of an exception in each rule of placement, a last step of each pass gives every idle engine a queued call. That step needed one exception. Claude Code at 0.26 on 8 `tiered-cache`
+Instead of an exception in each rule of placement, a last step of each pass gives every idle engine a queued call. That step needed two exceptions. Claude Code at 0.26 on 8 `tiered-cache`
 servers, seed 9205:
 
 | A call whose context is on a busy server takes an idle one | Short p99 slowdown | Prefill over the minimum |
@@ -63,6 +63,15 @@ servers, seed 9205:
 | Only once it is late by ten recomputes, as before | 2.21 | 1.09 |
 | At once | 3.05 | 1.23 |
 | **After waiting as long as the recompute takes** | 2.32 | 1.09 |
+
+A reserved server is often idle for a moment between its short calls. Claude Code at 0.50 on 16 `shared-cache-ssd` servers, four periods, seeds 9204, 9206 and 9207:
+
+| A reserved server takes a queued call | Short p99 slowdown | Mean |
+|---|---|---|
+| Never, as before | 2.85, 2.56, 2.73 | 2.71 |
+| As soon as it is idle | 2.78, 2.79, 2.84 | 2.81 |
+| After 1.5 s | 2.72, 2.58, 2.85 | 2.72 |
+| **After 5 s** | 2.74, 2.56, 2.73 | 2.68 |
 
 A flooding tenant's calls are still promoted only once per program and threshold while no engine is idle. Promoting all of them
 [rejected 34%](attained-service.md) of the other tenants' programs.

@@ -9,7 +9,7 @@ got 429 because other engines' backlog filled the slots, or because a linked mod
 
 **Fix.** Each pass ends by [filling the idle engines](../fixed-bound.md#idle-engines). No limit of the policy rejects a call that has one to itself, and a model rejects only its own calls.
 
-**Cost.** 5% of the short programs' p99 slowdown on `tiered-cache`.
+**Cost.** 5% of the short programs' p99 slowdown on `tiered-cache`. A call can still wait 5 s beside a reserved server, and for the time of a recompute beside one without its context.
 
 **Test.** `test_mixed_fleet_neither_delays_nor_rejects_a_call_beside_an_idle_engine` (tests/policy/test_idle_engines.py) and
 `test_overload_of_a_linked_model_rejects_only_the_calls_for_it` (tests/scheduler/test_pools.py).

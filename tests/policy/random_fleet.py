@@ -14,6 +14,7 @@ from itertools import count
 
 from msgspec.structs import replace
 
+from plas.policy.deadlines import RESERVE_IDLE_S
 from plas.protocol.cost_model import DEFAULT_COST_MODEL
 from plas.protocol.engines import EngineStatus, Finished
 from plas.protocol.priority import WAIT_TIMEOUT_CAUSE
@@ -218,12 +219,18 @@ class RandomFleet(PlasFleet):
             self.remove_program(self.programs.pop(program.program_id))
 
     def _check_idle_engines(self):
-        """With a tier, a call can wait for its context for as long as a recompute takes."""
+        """With a tier, a call can wait for its context for as long as a recompute takes.
+
+        A reserved engine counts as idle from `RESERVE_IDLE_S` after its last call.
+        """
         has_store = self.policy._placement.has_store
         for call, idle_since in self._queued_calls.items():
             recompute_s = DEFAULT_COST_MODEL.compute_prefill_us(0, call.prompt_tokens) / 1e6
             awaits_context = has_store and self.now - call.wait_started_at < recompute_s
-            if awaits_context or not self._list_idle_engines(call):
+            loads = (engine.policy_state for engine in self._list_idle_engines(call))
+            if awaits_context or all(
+                load.is_reserved and self.now < load.released_at + RESERVE_IDLE_S for load in loads
+            ):
                 self._queued_calls[call] = None
             elif idle_since is None:
                 self._queued_calls[call] = self.now

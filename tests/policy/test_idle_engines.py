@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from plas.policy.deadlines import RESERVE_IDLE_S
 from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.engines import EngineStatus
 from plas.protocol.segments import pack_segment
@@ -110,3 +111,18 @@ def test_call_that_waits_for_its_own_server_delays_no_batch_call_on_another():
     fleet.add_program("batch", is_batch=True)
     batch_call = fleet.submit_call("batch", 1000)
     assert (fleet.get_engine_index(call), fleet.get_engine_index(batch_call)) == (None, 1)
+
+
+def test_reserved_server_takes_a_queued_call_once_it_has_stayed_idle():
+    fleet = StoreFleet(8)
+    fleet.reserve_engine()
+    (reserved,) = list_reserved(fleet)
+    load, started_at = reserved.policy_state, fleet.now
+    load.released_at = started_at
+    for index in range(20):
+        fleet.add_program(f"p{index}", age_s=600)
+        fleet.submit_call(f"p{index}", 200_000)
+    fleet.run_pass(started_at + RESERVE_IDLE_S - 1)
+    assert not load.calls
+    fleet.run_pass(started_at + RESERVE_IDLE_S)
+    assert len(load.calls) == 1

@@ -55,6 +55,9 @@ PREFILL_MARGIN = 1.2
 RESERVED_ENGINE_SHARE = 1 / 16
 RESERVE_TIMEOUT_S = 300.0
 """The reserved engines take all calls again after this long without a call that can use them."""
+RESERVE_IDLE_S = 5.0
+"""A reserved engine takes any queued call after this long without a call. Shorter gaps are usual
+between the calls that it is reserved for."""
 MAX_DUE_COUNT = 2
 """They also do while this many due calls per engine wait."""
 MAX_WAIT_SHARE = 0.9
@@ -197,6 +200,10 @@ class DeadlinePlacement(Placement):
         self, call: OpenCall, cached: EngineLoad | None, loads: list[EngineLoad], now: float
     ) -> EngineLoad | None:
         """A call waits for its context on a busy server for as long as the recompute would take."""
+        if self._pool.avoids_reserve(call):
+            loads = [x for x in loads if not x.is_reserved or now >= x.released_at + RESERVE_IDLE_S]
+        if not loads:
+            return None
         load = super().select_idle(call, cached, loads, now)
         assert load is not None
         copies, stored = self.find_copies(call, cached, now)
@@ -255,6 +262,7 @@ class DeadlinePlacement(Placement):
     def record_release(
         self, call: OpenCall, load: EngineLoad, parent: Branch | None, now: float
     ) -> None:
+        load.released_at = now
         if load.is_usable:
             self._store.devices[load].add_context(call.prompt_tokens, now)
             expect_return(call, load, self._step_s, now)

@@ -116,6 +116,8 @@ class EngineLoad(msgspec.Struct, gc=False, eq=False):
     """The bound calls that limit the step time, weighted by how little slack they have."""
     promotions_end_at: float = -math.inf
     """When the engine has served all of its promoted calls in the worst case."""
+    released_at: float = -math.inf
+    """With a tier, when its latest call ended."""
     prefills_end_at: float = -math.inf
     loads_end_at: float = -math.inf
     """With a host tier, when the foreground calls' prefills and loads are expected to end."""
