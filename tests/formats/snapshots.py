@@ -75,6 +75,7 @@ DROPPABLE_FIELDS = {
     "protocol.Submit.42": "without it, a retry after a rejection waits for its own shard",
     "scheduler.AbandonmentRecord.03": "without it, a new owner cancels the call after 60 s",
     "scheduler.AttemptRecord.11": "without it, a recovered store charges a lost dispatch's ceiling",
+    "scheduler.PoolRecord.08": "without it, a new owner awaits no server with a capability",
     "scheduler.ShardRecord.17": "without it, the shard takes new usage origins once more",
     **dict.fromkeys(
         (

@@ -328,6 +328,8 @@ class PoolRecord(Record):
     """Those of `variants` whose calls no longer wait for a server."""
     variant_contexts: tuple[tuple[int, float | None], ...] = ()
     """For each of `variants`, the `context_tokens` and `context_lost_at` of its engines."""
+    capability_contexts: tuple[tuple[int, float | None], ...] = ()
+    """The same for each of `CAPABILITIES`."""
 
 
 class ImportPosition(Record):
