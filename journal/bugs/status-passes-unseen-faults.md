@@ -20,6 +20,6 @@ for itself. Failing only until the first node has restarted was rejected, becaus
 **Cost.** Each ping has the addresses of its cell's schedulers. With a node's problem, the command waits up to 4 s for it to pass.
 
 **Open.** Crashes of unlisted nodes are only in the schedulers' memory. An unlisted node that gets SIGTERM and never returns is
-indistinguishable from a removed one.
+indistinguishable from a removed one. One that is removed while it reaches no scheduler or store counts as crashed until a reload.
 
 **Tests.** `tests/fault_simulation/test_node_problems.py` and `test_missing_nodes.py`, `tests/operations/test_status_gate.py`.

@@ -2,6 +2,7 @@
 
 import asyncio
 import signal
+from datetime import UTC, datetime, timedelta
 from unittest.mock import Mock
 
 import pytest
@@ -10,11 +11,10 @@ import trustme
 from plas.gateway.operations.node_reports import merge_node_problems
 from plas.gateway.operations.shard_states import ObservedShard
 from plas.protocol.statistics import ShardLoad, StoreStatus
-from plas.runtime.config import (
-    load_config,
-)
+from plas.runtime import reload
+from plas.runtime.config import CellSettings, ClusterConfig, TlsSettings, load_config
 from plas.store.connect import create_store
-from tests.engine.helpers import wait_until
+from tests.engine.helpers import TIMEOUT_S, wait_until
 from tests.operations.helpers import (
     AUTH_TABLE,
     get_status,
@@ -120,3 +120,31 @@ def test_sqlite_store_reports_a_rejected_certificate(tmp_path):
         path.write_text("no certificate")
         fleet.processes["store"].send_signal(signal.SIGHUP)
         wait_until(lambda: "store.pem" in asyncio.run(read_problems()).get("", ""))
+
+
+def test_expired_certificate_is_a_problem_until_its_renewed_file_is_loaded(tmp_path, monkeypatch):
+    monkeypatch.setattr(reload, "CERTIFICATE_CHECK_INTERVAL_S", 0.01)
+    authority, path = trustme.CA(), tmp_path / "node.pem"
+    authority.cert_pem.write_to_path(tmp_path / "ca.pem")
+    tls = TlsSettings(str(path), str(path), str(tmp_path / "ca.pem"))
+    config = ClusterConfig([CellSettings()], tls=tls, watch_files=False)
+
+    def write_certificate(lifetime_days):
+        end = datetime.now(UTC) + timedelta(days=lifetime_days)
+        certificate = authority.issue_cert("127.0.0.1", not_after=end)
+        certificate.private_key_and_cert_chain_pem.write_to_path(path)
+
+    async def renew_certificate():
+        statuses = asyncio.Queue()
+        write_certificate(-1)
+        reload.start_reloading(
+            config, None, lambda: config, Mock(), ["127.0.0.1"], statuses.put_nowait
+        )
+        write_certificate(1)
+        for _ in range(3):
+            assert "is valid only from" in (await statuses.get()).problem
+        signal.raise_signal(signal.SIGHUP)
+        while (await statuses.get()).problem:
+            pass
+
+    asyncio.run(asyncio.wait_for(renew_certificate(), TIMEOUT_S))

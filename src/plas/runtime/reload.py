@@ -21,6 +21,7 @@ from plas.runtime.security import (
     check_validity_period,
     expire_authorities,
     is_certificate_valid,
+    read_certificate,
     renew_credentials,
 )
 from plas.runtime.supervision import start_background_task
@@ -145,12 +146,14 @@ def start_reloading(
     watcher = FileWatcher(config_path)
     watcher.add_tls_files(config.tls)
     reload_problem = supervisor_problem = pending_change = ""
+    # Without a reload, the process keeps presenting this one after its file has been renewed.
+    loaded_certificate = read_certificate(config.tls) if config.tls and own_hosts else b""
 
     def publish_config_status() -> None:
         problem = reload_problem or supervisor_problem
         if config.tls and own_hosts and not problem:
             try:
-                check_validity_period(config.tls.certificate_file)
+                check_validity_period(config.tls.certificate_file, loaded_certificate)
             except ConfigError as error:
                 problem = str(error)
         on_status(ConfigStatus(problem[:MAX_PROBLEM_LENGTH], pending_change))
@@ -170,10 +173,11 @@ def start_reloading(
             publish_config_status()
 
     def renew_tls(tls: TlsSettings) -> None:
-        nonlocal expiry_task
+        nonlocal expiry_task, loaded_certificate
         for host in verified_hosts:
             check_certificate(tls, host)
         renew_credentials(tls)
+        loaded_certificate = read_certificate(tls)
         if expiry_task is not None:
             expiry_task.cancel()
         expiry_task = start_background_task(lambda: expire_authorities(tls))

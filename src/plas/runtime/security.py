@@ -95,7 +95,7 @@ def check_certificate(tls: TlsSettings, host: str | None) -> None:
     """
     server_context, client_context = build_tls_contexts(tls)
     if host is None:
-        check_validity_period(tls.certificate_file)
+        check_validity_period(tls.certificate_file, read_certificate(tls))
         return
     to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
     client = client_context.wrap_bio(to_client, to_server, server_hostname=host)
@@ -111,10 +111,15 @@ def check_certificate(tls: TlsSettings, host: str | None) -> None:
         ) from error
 
 
-def check_validity_period(certificate_file: str) -> None:
+def read_certificate(tls: TlsSettings) -> bytes:
+    with _convert_file_errors(tls):
+        return Path(tls.certificate_file).read_bytes()
+
+
+def check_validity_period(certificate_file: str, content: bytes) -> None:
     try:
-        certificate = x509.load_pem_x509_certificate(Path(certificate_file).read_bytes())
-    except (OSError, ValueError) as error:
+        certificate = x509.load_pem_x509_certificate(content)
+    except ValueError as error:
         raise ConfigError(f"cannot load the certificate {certificate_file}: {error}") from error
     start, end = certificate.not_valid_before_utc, certificate.not_valid_after_utc
     if not start <= datetime.now(UTC) <= end:
