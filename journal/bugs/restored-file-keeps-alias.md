@@ -9,6 +9,6 @@
 **Fix.** A changed file that matches an earlier model table moves the aliases back at once, which destroys no work and needs
 no signal, as after `helm rollback`. SIGHUP retires the omitted models. A restart on a stale file still changes nothing.
 
-**Cost.** SIGHUP to a scheduler with a stale file now also retires the models that the file lacks.
+This fix caused [two bugs](stale-file-retires-model.md).
 
-**Tests.** The last two of `tests/models/test_model_table.py`.
+**Test.** `test_restored_file_rolls_back_at_once_and_retires_the_new_model_on_request` in `tests/models/test_model_table.py`.

@@ -178,17 +178,20 @@ def test_released_table_needs_a_migration_only_with_several_models(model_indexes
     assert slot_map.needs_migration() == expected
 
 
-@pytest.mark.parametrize("former_config", [build_config(a=["x"]), build_config("a")])
+@pytest.mark.parametrize(
+    "former_config", [build_config(a=["x"]), build_config("a"), build_config()]
+)
 def test_restored_file_rolls_back_at_once_and_retires_the_new_model_on_request(former_config):
     publisher, new_config = ModelPublisher(0, former_config), build_config(a=[], b=["x"])
-    slot_map = reload_models(publisher, former_config.build_initial_map(), former_config)
+    slot_map = apply_config(former_config if former_config.models else build_config("a"))
     for _ in range(2):
         slot_map = reload_models(publisher, slot_map, new_config)
         assert find_model(slot_map.model_table.models, "x") == 1
         restarted = ModelPublisher(0, former_config, allows_rollback=False)
         assert restarted.propose_slot_map(slot_map, [build_shard()]) is None
         slot_map = reload_models(publisher, slot_map, former_config)
-        assert find_model(slot_map.model_table.models, "x") != 1
+        assert find_model(slot_map.model_table.models, "x") == 0
+        assert find_model(slot_map.model_table.models, "b") == 1
         assert slot_map.model_table.list_served_names() == ["a", "b"]
         slot_map = reload_models(publisher, slot_map, former_config, is_requested=True)
         assert find_model(slot_map.model_table.models, "x") == 0
@@ -198,7 +201,42 @@ def test_restored_file_rolls_back_at_once_and_retires_the_new_model_on_request(f
 def test_only_an_explicit_reload_retires_an_omitted_model():
     slot_map = apply_config(config := build_config(a=[], b=[]))
     publisher = ModelPublisher(0, config)
+    assert publisher.propose_slot_map(slot_map, [build_shard()]) is None
     assert reload_models(publisher, slot_map, build_config(b=[])) is slot_map
     assert reload_models(publisher, slot_map, build_config(), True) is slot_map
     slot_map = reload_models(publisher, slot_map, build_config(b=[]), True)
     assert slot_map.model_table.list_served_names() == ["b"]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(
+    "stale_config", [build_config(a=["x"]), build_config("a"), build_config(a=["x"], c=[])]
+)
+def test_explicit_reload_of_a_stale_file_keeps_the_added_model(stale_config, is_restarted):
+    publisher = ModelPublisher(0, stale_config)
+    slot_map = reload_models(publisher, stale_config.build_initial_map(), stale_config, True)
+    slot_map = apply_config(build_config(a=[], b=["x"], c=[]), slot_map)
+    if is_restarted:
+        publisher = ModelPublisher(0, stale_config, allows_rollback=False)
+    assert publisher.propose_slot_map(slot_map, [build_shard()]) is None
+    assert reload_models(publisher, slot_map, stale_config, is_requested=True) is slot_map
+
+
+def test_late_arrival_of_an_outdated_file_rolls_no_alias_back():
+    configs = build_config(a=["x"]), build_config(a=["x", "y"]), build_config(a=[], b=["x", "y"])
+    publisher = ModelPublisher(0, configs[0])
+    slot_map = reload_models(publisher, configs[0].build_initial_map(), configs[0], True)
+    slot_map = apply_config(configs[2], apply_config(configs[1], slot_map))
+    assert reload_models(publisher, slot_map, configs[1]) is slot_map
+
+
+def test_restored_file_is_stale_once_the_rollout_has_been_repeated():
+    former_config, new_config = build_config(a=["x"]), build_config(a=[], b=["x"])
+    first, second = ModelPublisher(0, former_config), ModelPublisher(0, former_config)
+    slot_map = former_config.build_initial_map()
+    for config in (former_config, new_config, former_config):
+        slot_map = reload_models(second, reload_models(first, slot_map, config), config)
+    for config in (former_config, new_config):
+        slot_map = reload_models(first, slot_map, config, is_requested=True)
+        assert second.propose_slot_map(slot_map, [build_shard()]) is None
+    assert reload_models(second, slot_map, former_config, is_requested=True) is slot_map

@@ -29,7 +29,8 @@ def plan_model_table(
         if name not in configured_names and not model.is_retired:
             raise ConfigError(
                 f"the configuration omits the model {name!r}; to stop serving it, set "
-                f"`retired = true` in [models.{name}], or send SIGHUP to the schedulers"
+                f"`retired = true` in [models.{name}]. If you have removed it since the "
+                "schedulers started, you can send them SIGHUP instead"
             )
     served_names = [
         n for n in configured_names if not config.models.get(n, ModelSettings()).retired
@@ -61,13 +62,20 @@ def plan_model_table(
 
 
 def add_omitted_models(table: ModelTable, config: ClusterConfig, is_retired: bool) -> ClusterConfig:
-    """Return `config` with an entry without aliases for each served model that it omits."""
+    """Return `config` with an entry without aliases for each served model that it omits.
+
+    A model cannot accept every name beside other served ones, so it gets all their aliases instead.
+    """
     if not config.list_model_names():
         config = replace(config, model=table.models[0].name)
-    names = (name for name in table.list_served_names() if name not in config.list_model_names())
-    return replace(
-        config, models=config.models | dict.fromkeys(names, ModelSettings(retired=is_retired))
-    )
+    names = config.list_model_names()
+    omitted_names = (name for name in table.list_served_names() if name not in names)
+    models = config.models | dict.fromkeys(omitted_names, ModelSettings(retired=is_retired))
+    name, *other_names = (name for name in names if name not in config.list_retired_names())
+    if config.accepts_any_model_name and not (is_retired or other_names or name in models):
+        aliases = [alias for item in table.models if not item.is_retired for alias in item.aliases]
+        models[name] = ModelSettings(aliases)
+    return replace(config, models=models)
 
 
 def is_former_config(table: ModelTable, config: ClusterConfig) -> bool:

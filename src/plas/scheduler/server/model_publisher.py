@@ -8,7 +8,12 @@ from msgspec.structs import replace
 from plas.protocol.models import ModelTable
 from plas.protocol.slots import SlotMap
 from plas.runtime.config import ClusterConfig, ConfigError
-from plas.runtime.models import add_omitted_models, is_former_config, plan_model_table
+from plas.runtime.models import (
+    add_omitted_models,
+    is_config_applied,
+    is_former_config,
+    plan_model_table,
+)
 from plas.runtime.reload import check_implicit_retirement
 from plas.scheduler.shard import Shard
 
@@ -29,6 +34,9 @@ class ModelPublisher:
         """Whether a start or SIGHUP has loaded the models, and not just a change of the file."""
         self._is_requested = False
         """Whether SIGHUP has loaded them."""
+        self._known_names: set[str] = set()
+        """The served models when the file last matched the table. Only these can be omitted."""
+        self._compared_table: ModelTable | None = None
         self._cell = cell
 
     def replace_config(self, config: ClusterConfig, is_requested: bool) -> None:
@@ -38,11 +46,15 @@ class ModelPublisher:
             self._is_confirmed = self._is_requested = is_requested
         elif not self._is_pending:
             self._allows_rollback = self._is_confirmed = self._is_requested = False
-        self._config, self._is_pending = config, True
+        self._config, self._is_pending, self._compared_table = config, True, None
 
     def propose_slot_map(self, slot_map: SlotMap, shards: Collection[Shard]) -> SlotMap | None:
         """Return the successor of `slot_map` that applies the configuration, if one is due."""
         config, current_table = self._config, slot_map.model_table
+        if current_table is not self._compared_table:
+            self._compared_table = current_table
+            if is_config_applied(current_table, config):
+                self._known_names = _get_served_names(current_table)
         if not self._is_pending or slot_map.get_deciding_cell() != self._cell:
             self._is_pending = False
             return None
@@ -80,11 +92,16 @@ class ModelPublisher:
         return replace(slot_map, version=slot_map.version + 1, model_table=table)
 
     def _plan_table(self, table: ModelTable, stored_name: str, has_served: bool) -> ModelTable:
-        """SIGHUP retires omitted models. A restored file moves its aliases back before that."""
+        """SIGHUP retires omitted models. A restored file moves its aliases back before that.
+
+        A file that omits a model which this process has never loaded is stale, and does neither.
+        """
         config = self._config
         try:
             return plan_model_table(table, config, stored_name, has_served)
         except ConfigError:
+            if _get_served_names(table).difference(self._known_names, config.list_model_names()):
+                raise
             is_rollback = self._allows_rollback and is_former_config(table, config)
             if not (is_rollback or (self._is_requested and config.list_model_names())):
                 raise
