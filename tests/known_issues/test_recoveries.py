@@ -1,28 +1,10 @@
 """Open bugs in which a rollback or a recovery loses results."""
 
 import shutil
-from contextlib import suppress
 
-from plas.store.interface import StorePermanentError
 from tests.fault_simulation.test_recovery import run_until_cells_have_stopped
 from tests.fault_simulation.test_stale_stores import SeparateRolesFleet
 from tests.known_issues.marks import check_promise, mark_open_bug
-
-
-@mark_open_bug("no other cell stores a cell's position")
-def test_rollback_of_a_cell_is_detected_after_a_restart_of_every_node(start_fleet):
-    fleet = start_fleet(2)
-    old_copy = fleet.back_up(1)
-    fleet.expect_new_results("c0")
-    fleet.simulation.run_for(10)
-    fleet.stop()
-    fleet.replace_store(1, old_copy)
-    fleet.start()
-    results = {}
-    with suppress(StorePermanentError):
-        results = fleet.send_requests("GET", "/calls/c0")
-    with check_promise():
-        assert 404 not in results.values()
 
 
 @mark_open_bug("the second recovery returns the slots without their new programs")

@@ -46,7 +46,7 @@ def test_position_file_counts_only_for_its_own_cell(tmp_path, owner, is_used):
     slot_map, store = ClusterConfig([CellSettings()]).build_initial_map(), Mock()
     record = PositionRecord([ShardPosition(0, 0, 1, 90)], slot_map, ("", 0))
     (tmp_path / "position.json").write_bytes(msgspec.json.encode(record))
-    PositionFile(tmp_path / "position.json", store, Mock(), owner).report_positions()
+    PositionFile(tmp_path / "position.json", store, Mock(), owner, Mock()).report_positions()
     assert store.report_position.called == is_used
 
 

@@ -2,7 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 
@@ -25,7 +25,10 @@ def test_new_epoch_is_written_at_once(tmp_path, monkeypatch):
         inner.acquire_shard.return_value = SimpleNamespace(epoch=4, commit_number=7)
         store = RollbackDetector(inner)
         slot_maps = SimpleNamespace(current=slot_map, stores_offers=True)
-        file = position_file.PositionFile(tmp_path / "file", store, slot_maps, ("fleet", 0))
+        witness = Mock(list_positions=dict)
+        file = position_file.PositionFile(
+            tmp_path / "file", store, slot_maps, ("fleet", 0), witness
+        )
         updates = asyncio.create_task(file.run_updates())
         await store.acquire_shard(0, 3, 1)
         try:

@@ -88,6 +88,8 @@ class _Recovery:
         self._positions: dict[int, list[ShardPosition]] = {}
         for record in read_position_records(config_path, config.fleet_id):
             self._positions.setdefault(record.owner[1], []).extend(record.positions)
+            for cell, positions in record.witnessed_positions.items():
+                self._positions.setdefault(cell, []).extend(positions)
             self._observe_map(record.slot_map)
         self._states: dict[int, StoreState] = {}
         self._lost_cells: list[int] = []

@@ -31,6 +31,7 @@ from plas.scheduler.server.log_purger import LogPurger
 from plas.scheduler.server.ownership import Ownership
 from plas.scheduler.server.position_file import PositionFile, build_default_path
 from plas.scheduler.server.startup import StartupCheck
+from plas.scheduler.server.witness import CellWitness
 from plas.scheduler.server.upgrade import MigrationGuard
 from plas.store.connect import build_layout, create_store
 from plas.store.interface import Store, StorePermanentError, StoreUnavailableError
@@ -150,7 +151,8 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
         server.monitor.config_check.set_reload_status,
         is_scheduler=True,
     )
-    check = StartupCheck(config, arguments.cell, server.slot_maps)
+    check = StartupCheck(config, arguments.cell, server.slot_maps, server.monitor)
+    witness = CellWitness(config, arguments.cell, server.slot_maps)
     ownership = Ownership(
         server, store, check, name, address, len(config.cells[arguments.cell].schedulers)
     )
@@ -159,6 +161,7 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
         store,
         server.slot_maps,
         (config.fleet_id, arguments.cell),
+        witness,
     )
     listener = None
     tasks: list[asyncio.Task[None]] = []
@@ -177,6 +180,7 @@ async def _serve(config: ClusterConfig, arguments: argparse.Namespace) -> None:
             server.traces.run,
             LogPurger(store, server.shards, server.slot_maps).run,
             position_file.run_updates,
+            witness.run,
             lambda: run_collections(lambda: server.dropped_shard_count),
         )
         fatal_types = ConfigError, StorePermanentError

@@ -128,7 +128,7 @@ class Directory:
         """`addresses` are tried beside those of `config` and `slot_maps` until one answers."""
         self.role = role
         self.node_id, self.listener_id, self.is_gateway = secrets.randbits(63), "", False
-        self.config_status = ConfigStatus()
+        self.is_witness, self.config_status = False, ConfigStatus()
         """Those of `Ping`."""
         self.on_diversion: Callable[[float], None] = lambda _: None
         """Gets each positive `Announcement.diversion_s`."""
@@ -161,6 +161,20 @@ class Directory:
 
     def get_owner(self, shard: int) -> Owner:
         return self._owners[shard]
+
+    def list_positions(self) -> list[ShardPosition]:
+        return [
+            ShardPosition(shard, owner.recovery_version, owner.epoch, owner.commit_number)
+            for shard, owner in self._owners.items()
+            if owner.epoch
+        ]
+
+    def restore_positions(self, positions: Iterable[ShardPosition]) -> None:
+        """Continue from the `list_positions` of a former process."""
+        for position in positions:
+            owner = self._owners[position.shard]
+            owner.recovery_version = position.recovery_version
+            owner.epoch, owner.commit_number = position.epoch, position.commit_number
 
     def has_paused(self) -> bool:
         """Return whether `owners` can still be in their state from before a recent pause."""
@@ -246,11 +260,7 @@ class Directory:
         ping.config_status = self.config_status
         if self.role != "remote" and self._check_count >= STARTUP_CHECK_COUNT:
             ping.schedulers = self._list_heard_schedulers()
-        ping.positions = [
-            ShardPosition(shard, owner.recovery_version, owner.epoch, owner.commit_number)
-            for shard, owner in self._owners.items()
-            if owner.epoch
-        ]
+        ping.positions, ping.is_witness = self.list_positions(), self.is_witness
         return ping
 
     def _list_heard_schedulers(self) -> dict[str, ConfigStatus]:

@@ -154,7 +154,10 @@ class RollbackDetector:
         return membership
 
     async def acquire_shard(self, shard: int, epoch: int, incarnation: int) -> Acquisition | None:
-        confirmed = self._positions.get(shard, (0, 0))  # Replies can arrive out of order.
+        confirmed = _merge(  # Replies can arrive out of order.
+            self._positions.get(shard, (0, 0)),
+            self._reported_positions.get((shard, self._recovery_version), (0, 0)),
+        )
         acquisition = await self._await_reply(self._store.acquire_shard(shard, epoch, incarnation))
         if acquisition is not None:
             self._acquired_versions[shard] = self._recovery_version

@@ -33,6 +33,7 @@ class CellMonitor:
         """The one that this scheduler advertises."""
         self.crashed_addresses: list[str] = []
         self.config_check = config_check
+        self.has_heard_witness = False
         self.hosts = HostRegistry()
         self.store_status: StoreStatus | None = None
         self._store_status_at = 0.0
@@ -52,6 +53,7 @@ class CellMonitor:
             )
 
     def record_ping(self, ping: Ping) -> None:
+        self.has_heard_witness |= ping.is_witness
         self._departures.record_ping(ping)
 
     def forget_lost_nodes(self, unix_time: float) -> None:

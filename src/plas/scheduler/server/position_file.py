@@ -20,6 +20,7 @@ from plas.runtime.config import ConfigError
 from plas.runtime.files import write_atomically
 from plas.runtime.timers import compute_aligned_delay_s
 from plas.scheduler.server.slot_maps import StoredSlotMap
+from plas.scheduler.server.witness import CellWitness
 from plas.store.rollback import RollbackDetector
 
 COMMIT_INTERVAL_S = 1.0
@@ -64,10 +65,16 @@ class PositionFile:
     """The file never runs ahead of the store, so an old or missing one causes no stop."""
 
     def __init__(
-        self, path: Path, store: RollbackDetector, slot_maps: StoredSlotMap, owner: tuple[str, int]
+        self,
+        path: Path,
+        store: RollbackDetector,
+        slot_maps: StoredSlotMap,
+        owner: tuple[str, int],
+        witness: CellWitness,
     ) -> None:
         self._owner = owner
         self._path = path
+        self._witness = witness
         self._store = store
         self._slot_maps = slot_maps
         self._pending_content = b""
@@ -94,6 +101,7 @@ class PositionFile:
         for position in record.positions:
             self._store.report_position(position)
         self._slot_maps.offer(record.slot_map)
+        self._witness.restore_positions(record.witnessed_positions)
 
     async def run_updates(self) -> None:
         written, written_at = None, -math.inf
@@ -120,6 +128,7 @@ class PositionFile:
     def _build_record(self) -> PositionRecord | None:
         """Return None until the store has been compared with the file."""
         record = PositionRecord(self._store.list_positions(), self._slot_maps.current, self._owner)
+        record.witnessed_positions = self._witness.list_positions()
         return record if record.positions and self._slot_maps.stores_offers else None
 
     def _write_pending_content(self) -> None:

@@ -8,11 +8,12 @@ from plas.protocol.slots import SlotMapCache
 from plas.runtime.config import ClusterConfig
 from plas.runtime.directory import Directory, MapRequest
 from plas.runtime.supervision import start_background_task
+from plas.scheduler.server.cell_monitor import CellMonitor
 from plas.scheduler.server.slot_maps import StoredSlotMap
 from plas.store.interface import Membership
 
 ANSWER_TIMEOUT_S = 1.0
-"""Only another cell can reveal a missed resize, but a failed cell must not stall this one."""
+"""Only another cell can reveal restored machines, but a failed cell must not stall this one."""
 WARNING_DELAY_S = 10.0
 NEW_LINKS_PER_POLL = 16
 """One serving cell suffices, so a scheduler of a large fleet does not connect to all at once."""
@@ -21,7 +22,10 @@ logger = logging.getLogger(__name__)
 
 
 class StartupCheck:
-    def __init__(self, config: ClusterConfig, cell: int, slot_maps: StoredSlotMap) -> None:
+    def __init__(
+        self, config: ClusterConfig, cell: int, slot_maps: StoredSlotMap, monitor: CellMonitor
+    ) -> None:
+        self._monitor = monitor
         self._config = config
         self._cell = cell
         self._slot_maps = slot_maps
@@ -45,7 +49,9 @@ class StartupCheck:
         if membership.is_initialized():
             await slot_maps.store_offer()
             has_all_answers = len(answered) == len(self._list_other_cells())
-            return has_serving_cell or has_all_answers or waited_s >= ANSWER_TIMEOUT_S
+            has_witness = self._monitor.has_heard_witness or len(slot_maps.current.cells) < 2
+            is_compared = has_witness and (has_serving_cell or has_all_answers)
+            return is_compared or waited_s >= ANSWER_TIMEOUT_S
         await slot_maps.check_empty_store(is_offer_current=has_serving_cell)
         is_initial_cell = self._cell < self._config.get_initial_cell_count()
         level = logging.WARNING if waited_s >= WARNING_DELAY_S else logging.INFO
