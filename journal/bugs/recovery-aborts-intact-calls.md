@@ -8,6 +8,11 @@
 
 **Fix.** Only a cell that is damaged, does not serve or discards slots gets one.
 
-**Cost.** None. An intact cell still counts as not serving when an interrupted recovery is repeated.
+A hold stops a cell's heartbeats, so the repeat of an interrupted recovery took every held cell for one that does not serve. The
+parity of the hold version now records that all undamaged cells were serving. A stop reason in the others would have needed no
+such encoding, but ends their schedulers.
+
+**Cost.** None. A repeat still distrusts the held cells if an undamaged one did not serve, or if the first command has released
+any store: a held store then equals a snapshot that was taken during the hold and put back after further exports.
 
 **Test.** `tests/fault_simulation/test_recovered_moves.py`.

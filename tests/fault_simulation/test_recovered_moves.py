@@ -2,8 +2,12 @@
 
 import sqlite3
 from contextlib import closing
+from unittest.mock import patch
+
+import pytest
 
 from plas.admin.resize_connection import resize_fleet
+from plas.admin.stores import FleetStores
 from plas.deploy.data_directory import CellSize
 from plas.scheduler.log.compaction import Compaction
 from tests.fault_simulation.test_recovery import STATEFUL_ROLES, select_results
@@ -14,7 +18,17 @@ from tests.fault_simulation.test_stale_stores import SeparateRolesFleet, start_f
 __all__ = ["start_fleet"]
 
 
-def test_intact_source_keeps_its_running_calls(start_fleet):
+def interrupt_recovery(fleet):
+    """End `plas recover` once it has held the stores."""
+    with (
+        patch.object(FleetStores, "release_stores", side_effect=InterruptedError),
+        pytest.raises(InterruptedError),
+    ):
+        fleet.recover()
+
+
+@pytest.mark.parametrize("interruption_count", [0, 2])
+def test_intact_source_keeps_its_running_calls(start_fleet, interruption_count):
     fleet = start_fleet(2, SeparateRolesFleet)
     results = fleet.run_calls()
     fleet.resize(2)
@@ -25,9 +39,19 @@ def test_intact_source_keeps_its_running_calls(start_fleet):
     fleet.stop(1, STATEFUL_ROLES)
     fleet.restore(1, backup_path)
     fleet.start(1, STATEFUL_ROLES)
+    for _ in range(interruption_count):
+        interrupt_recovery(fleet)
     fleet.recover()
     calls = read_calls(fleet, [f"/v1/programs/{key}/calls/long?wait_s=60" for key in program_ids])
     assert {(call["status"], call["attempt_count"]) for call in calls} == {("completed", 1)}
+
+
+def test_cell_that_did_not_serve_before_an_interrupted_recovery_counts_as_outdated(start_fleet):
+    fleet = start_fleet(2, SeparateRolesFleet)
+    fleet.stop(0, ["scheduler"])
+    interrupt_recovery(fleet)
+    interrupt_recovery(fleet)
+    assert "cell 0: an interrupted command has left the store held" in fleet.recover()
 
 
 def count_results(fleet, cell):

@@ -27,6 +27,9 @@ from plas.store.rollback import REMEDY
 
 OPTIONAL_STORE_TIMEOUT_S = 2.0
 OBSERVATION_S = 4 * HEARTBEAT_INTERVAL_S
+HOLD_PARITY_VERSION = 6
+"""From this fleet version on, an odd hold version tells a repeat of the command that the hold
+hides no evidence: each cell that did not serve has a store that shows its damage."""
 
 
 @dataclass(frozen=True)
@@ -99,9 +102,11 @@ class _Recovery:
     async def run(self) -> SlotMap | None:
         stores = self._stores
         await self._find_stores()
-        self._interrupted_cells = [cell for cell, state in self._states.items() if state.is_held]
+        held_cells = {cell for cell, state in self._states.items() if state.is_held}
+        transparent_cells = set(filter(self._has_transparent_hold, held_cells))
+        self._interrupted_cells = sorted(held_cells - transparent_cells)
         if self._options.accepted_loss is Loss.ANY:
-            await self._find_idle_cells()
+            self._idle_cells = sorted(await self._find_idle_cells() - transparent_cells)
         hold_version = 0
         while plan := await self._plan_recovery():
             stored_versions = {self._states[cell].hold_version for cell in plan.held_cells}
@@ -110,11 +115,22 @@ class _Recovery:
             if hold_version and stored_versions <= {hold_version}:
                 await self._apply_plan(plan, hold_version)
                 return plan.slot_map
-            hold_version = plan.slot_map.version
+            hold_version = self._choose_hold_version(plan.slot_map.version)
             await stores.migrate_schemas(self._states, plan.slot_map.get_fleet_version())
             await stores.hold_stores(plan.held_cells, hold_version)
             await self._stop_lost_cells()
         return None
+
+    def _choose_hold_version(self, min_version: int) -> int:
+        states = (self._states[cell] for cell in (*self._idle_cells, *self._interrupted_cells))
+        is_transparent = all(state.is_restored() or state.stop_reason for state in states)
+        return min_version + (min_version + is_transparent) % 2
+
+    def _has_transparent_hold(self, cell: int) -> bool:
+        """Once a later map exists, the store can be a snapshot from before its release."""
+        hold_version, known_map = self._states[cell].hold_version, self._known_map
+        has_parity = known_map.get_fleet_version() >= HOLD_PARITY_VERSION
+        return has_parity and hold_version % 2 == 1 and known_map.version < hold_version
 
     def _observe_map(self, slot_map: SlotMap) -> None:
         self._known_map = max(self._known_map, slot_map, key=lambda item: item.version)
@@ -165,15 +181,15 @@ class _Recovery:
         await asyncio.gather(*map(read_state, sorted(cells)))
         return states
 
-    async def _find_idle_cells(self) -> None:
+    async def _find_idle_cells(self) -> set[int]:
         """A position file on another machine can reveal a loss only when its scheduler starts."""
         await asyncio.sleep(OBSERVATION_S)
         states = await self._stores.read_states(self._states)
-        self._idle_cells = [
+        return {
             cell
             for cell in self._stores.decode_slot_maps(states)
             if not _has_live_owner(self._states[cell].membership, states[cell].membership)
-        ]
+        }
 
     async def _plan_recovery(self) -> RecoveryPlan | None:
         self._states = states = await self._stores.read_states(self._states)
