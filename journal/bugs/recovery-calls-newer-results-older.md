@@ -13,8 +13,12 @@ as part of a restore's own loss.
 That option at first did nothing while the other cells served, because a cell counted as lost only if the latest map gave it slots. The missed
 cell's return then stopped them. A named cell that the last recovery did not know now counts as lost too.
 
-**Open.** No recovery keeps both. The two cells can have different programs with one ID, and merging them was not tried.
+**Keeping both.** The recovery now opens a move from the substitute to the missed cell, which keeps its own programs and imports the others.
+The missed cell is released first: with concurrent releases, the repeat of an interrupted command cancelled the move, and discarded that cell's results.
+
+**What remains.** A program that both cells have keeps only the missed cell's results. Both have acknowledged the same sequence numbers, so no
+merge keeps P2. A slot that was moving in either cell's map is still discarded as a whole; that was not tried.
 
 **Tests.** `test_results_in_the_slots_of_a_missed_cell_are_named_and_can_be_kept` and
-`test_missed_cell_is_given_up_while_the_other_cells_serve` in tests/fault_simulation/test_recovery_witnesses.py, and the
-expected failure in tests/known_issues/test_recoveries.py.
+`test_missed_cell_is_given_up_while_the_other_cells_serve` in tests/fault_simulation/test_recovery_witnesses.py, which also has
+`test_return_of_a_missed_cell_keeps_the_programs_of_both_cells`.

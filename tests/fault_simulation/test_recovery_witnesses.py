@@ -45,8 +45,8 @@ from tests.fault_simulation.test_stale_stores import (
 start_fleet = test_stale_stores.start_fleet
 
 MISSED_CELL_FINDING = (
-    "cell 0 discards the results that it has stored in 50% of the slots since a recovery missed "
-    "cell 1; to keep those instead, pass --lost-cell 1"
+    "cell 0 returns 50% of the slots that it has served since a recovery missed cell 1; it "
+    "discards its results of each program that both have; to keep those instead, pass --lost-cell 1"
 )
 
 
@@ -217,6 +217,40 @@ def test_added_cell_keeps_its_programs_if_no_witness_remembers_it(start_fleet, i
     assert MISSED_CELL_FINDING in fleet.recover()
     fleet.start()
     expect_results(fleet, results)
+
+
+@pytest.mark.parametrize("release_count", [None, 0, 1])
+def test_return_of_a_missed_cell_keeps_the_programs_of_both_cells(start_fleet, release_count):
+    """A first recovery ends after `release_count` releases."""
+    fleet = start_fleet()
+    results = recover_with_stale_file(fleet, None)
+    fleet.start(0)
+    fleet.gateway_cell = 0
+    fleet.expect_new_results("conflict")
+    new_results = fleet.run_calls("new", [f"new-{key}" for key in PROGRAM_IDS])
+    fleet.start(1, ["store"])
+    release, releases = SqliteClient.release, []
+
+    async def release_until_interrupted(*arguments):
+        releases.append(arguments)
+        if len(releases) > release_count:
+            await asyncio.sleep(1)
+            raise ConfigError("interrupted")
+        return await release(*arguments)
+
+    if release_count is not None:
+        with (
+            patch.object(SqliteClient, "release", release_until_interrupted),
+            pytest.raises(ConfigError, match="interrupted"),
+        ):
+            fleet.recover()
+    fleet.recover()
+    fleet.start()
+    for cell_count in (None, 2, 1):
+        if cell_count:
+            fleet.resize(cell_count)
+        expect_results(fleet, results)
+        expect_results(fleet, new_results, "new")
 
 
 @pytest.mark.parametrize("is_restored", [False, True])

@@ -40,6 +40,8 @@ class Fit:
     """By cell, the slots of which another store has a later copy."""
     supplied_counts: Counter[int] = field(default_factory=Counter)
     """By cell, the slots that a move now also reads from its store, for an older source."""
+    returned_counts: Counter[int] = field(default_factory=Counter)
+    """By cell, the slots whose programs now move to a cell that its last recovery has missed."""
     split_counts: Counter[int] = field(default_factory=Counter)
     """By cell, the moving slots of which it has a part that the fleet version cannot move."""
 
@@ -74,6 +76,11 @@ def fit_slot_map(slot_maps: Mapping[int, SlotMap], base: SlotMap, heirs: Sequenc
                 for cell in _list_claimants(claims, set(all_holders) - set(holders)):
                     fit.split_counts[cell] += end - start
             expected_cells = {cell for cell, _ in claims[winner]}
+            if substitute := _find_substitute(slot_maps, claims, winner):
+                ranges.append((start, end, [*holders, substitute]))
+                resizes.append(Resize(base.version, base.assignment, {}))
+                fit.returned_counts[substitute[0]] += end - start
+                continue
             kept_cells = _list_claimants(claims, holders)
             for cell in expected_cells - kept_cells:
                 if not _has_recorded_resize(slot_maps.get(cell), slot_maps[winner]):
@@ -105,6 +112,18 @@ def _list_claims(slot_maps: Mapping[int, SlotMap], slot: int) -> dict[int, Holde
             if any(shard[0] == cell for shard in holders):
                 claims[cell] = holders
     return claims
+
+
+def _find_substitute(
+    slot_maps: Mapping[int, SlotMap], claims: dict[int, Holders], winner: int
+) -> ShardAddress | None:
+    """Return the shard that has served the slot since a recovery missed `winner`, if only one has."""
+    if len(claims) != 2 or any(len(holders) > 1 for holders in claims.values()):
+        return None
+    [cell] = claims.keys() - {winner}
+    scope = slot_maps[cell].recovery_scope
+    has_missed = find_missed_cell(slot_maps[cell], slot_maps[winner]) is not None
+    return claims[cell][0] if has_missed and scope and winner >= scope.cell_count else None
 
 
 def _list_claimants(claims: dict[int, Holders], shards: Iterable[ShardAddress]) -> set[int]:

@@ -250,7 +250,9 @@ class _Recovery:
             for cell in plan.outdated_cells
             if accepts_any_loss or states[cell].is_restored()
         }
-        await self._stores.release_stores(hold_version, slot_map, recovery_versions)
+        for cells in (plan.held_cells & plan.missed_cells, plan.held_cells - plan.missed_cells):
+            versions = {cell: recovery_versions[cell] for cell in cells}
+            await self._stores.release_stores(hold_version, slot_map, versions)
 
 
 def _has_live_owner(earlier: Membership, later: Membership) -> bool:

@@ -54,6 +54,8 @@ class RecoveryPlan:
     """The cells that must not serve between the reading of their maps and the new one."""
     outdated_cells: set[int] = field(default_factory=set)
     """Those of `held_cells` whose stores can have lost commits. The others keep their attempts."""
+    missed_cells: set[int] = field(default_factory=set)
+    """They must be released first. A repeat would cancel a move that only its source knows."""
     findings: list[tuple[Loss, str]] = field(default_factory=list)
 
     def get_loss(self) -> Loss:
@@ -80,7 +82,7 @@ def plan_recovery(config: ClusterConfig, evidence: Evidence, now_ms: int) -> Rec
         raise ConfigError("no cell with shards is left")
     base = find_latest_map(slot_maps) if slot_maps else evidence.known_map
     fit = fit_slot_map(slot_maps, base, heirs)
-    older_cells = {*fit.discarded_counts, *fit.supplied_counts}
+    older_cells = {*fit.discarded_counts, *fit.supplied_counts, *fit.returned_counts}
     plan = RecoveryPlan(fit.slot_map, held_cells | older_cells)
     plan.outdated_cells = {*problems, *evidence.idle_cells, *older_cells}
     plan.findings += [(Loss.ANY, f"cell {cell} is given up") for cell in evidence.lost_cells]
@@ -99,6 +101,16 @@ def plan_recovery(config: ClusterConfig, evidence: Evidence, now_ms: int) -> Rec
             f"cell {cell} has programs in {_format_share(count, base)} that a later move cannot "
             "read before the upgrade is finalized; they are lost, unless the move's target is also "
             "restored or given up"
+        )
+        plan.findings.append((Loss.ANY, text))
+    for cell, count in fit.returned_counts.items():
+        missed_cells = _list_missed_cells(slot_maps, cell)
+        plan.missed_cells.update(missed_cells)
+        options = " ".join(f"--lost-cell {missed_cell}" for missed_cell in missed_cells)
+        text = (
+            f"cell {cell} returns {_format_share(count, base)} that it has served since a recovery "
+            f"missed cell {missed_cells[0]}; it discards its results of each program that both "
+            f"have; to keep those instead, pass {options}"
         )
         plan.findings.append((Loss.ANY, text))
     for verb, counts in (("supplies", fit.supplied_counts), ("discards", fit.discarded_counts)):
