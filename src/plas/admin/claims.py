@@ -117,7 +117,7 @@ def _list_claims(slot_maps: Mapping[int, SlotMap], slot: int) -> dict[int, Holde
 def _find_substitute(
     slot_maps: Mapping[int, SlotMap], claims: dict[int, Holders], winner: int
 ) -> ShardAddress | None:
-    """Return the shard that has served the slot since a recovery missed `winner`, if only one has."""
+    """Return the only shard that has served the slot since a recovery missed `winner`."""
     if len(claims) != 2 or any(len(holders) > 1 for holders in claims.values()):
         return None
     [cell] = claims.keys() - {winner}

@@ -31,8 +31,8 @@ from plas.scheduler.server.log_purger import LogPurger
 from plas.scheduler.server.ownership import Ownership
 from plas.scheduler.server.position_file import PositionFile, build_default_path
 from plas.scheduler.server.startup import StartupCheck
-from plas.scheduler.server.witness import CellWitness
 from plas.scheduler.server.upgrade import MigrationGuard
+from plas.scheduler.server.witness import CellWitness
 from plas.store.connect import build_layout, create_store
 from plas.store.interface import Store, StorePermanentError, StoreUnavailableError
 

@@ -1,7 +1,5 @@
 """Keeps the positions of the next cell, whose machines can all be restored from snapshots."""
 
-import asyncio
-
 from plas.protocol.settings import HEARTBEAT_INTERVAL_S
 from plas.protocol.slots import SlotMapCache
 from plas.protocol.wire import ShardPosition
