@@ -6,9 +6,10 @@ import json
 import random
 import re
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import replace
 
+from tests.acceptance import server_log
 from tests.acceptance.digest_server import (
     DigestServer,
     Json,
@@ -96,6 +97,10 @@ class AgentLoad:
             call_count = (await self.check_usage(tenant, Counter()))["call_count"]
             print(f"{tenant}: {call_count} calls billed, {dict(self.min_usage[tenant])} received")
 
+    async def check_server_logs(self, servers: list[DigestServer], faults: list[Json]) -> None:
+        for agent in self.agents:
+            await agent.check_server_logs(servers, faults)
+
     def print_verdict(self) -> bool:
         print(dict(sorted(self.counts.items())))
         print(*self.violations, f"agents: {len(self.violations)} violations", sep="\n")
@@ -122,6 +127,8 @@ class Agent:
         self._messages: list[Json] = []
         """The history as the server must receive it."""
         self._has_failed = False
+        self._send_counts: Counter[int] = Counter()
+        """By the index of the turn."""
 
     async def run_turns(self, deadline: float, pause_s: float) -> None:
         rng = self.rng
@@ -175,6 +182,25 @@ class Agent:
         if self.replies and not (self._has_failed or is_chain_deleted):
             await self.run_turn()
 
+    async def check_server_logs(self, servers: list[DigestServer], faults: list[Json]) -> None:
+        turns, messages = defaultdict(list), []
+        for index, reply in enumerate(self.replies):
+            runs = [run for server in servers for run in server.runs[reply.text[:16]]]
+            [delivered_run] = (run for run in runs if run.head == reply.text[:29])
+            runs = [run for run in runs if run.cache_salt == delivered_run.cache_salt]
+            turn = server_log.AnsweredTurn(
+                self._sends_keys, self._send_counts[index], runs, delivered_run
+            )
+            turns[reply.program_id].append(turn)
+            messages += server_log.check_reruns(turn, faults)
+            self._load.counts["runs on servers"] += len(runs)
+        for program_id in turns.keys() - self.deleted_ids:
+            total = await Program(self._load.recorder, self.tenant, program_id, "").get_total()
+            service_us = total.body["attained_service"]["service_us"] if total.status == 200 else 0
+            messages += server_log.check_service(turns[program_id], service_us)
+        for message in messages:
+            self._report(message)
+
     def _add_input(self, shape: str) -> None:
         has_capacity = len(json.dumps(self._messages)) < 150_000
         padding = self.rng.randbytes(self.rng.choice([0, 0, 600, 9000]) if has_capacity else 0)
@@ -209,6 +235,7 @@ class Agent:
         while True:
             try:
                 sdks = random.choice(self._load.sdks[self.tenant])
+                self._send_counts[len(self.replies)] += 1
                 return await self.client.send_turn(sdks, turn)
             except Exception as error:
                 description = f"{error!r} {getattr(error, 'body', '')}"

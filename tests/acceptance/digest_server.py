@@ -14,8 +14,11 @@ import random
 import re
 import secrets
 import sys
+import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass
 from typing import Any
 
 from aiohttp import web
@@ -25,6 +28,19 @@ WORD_INTERVAL_S = 0.01
 FAULT_KINDS = ("status 500", "status 503", "reset", "error event", "abort", "no finish_reason")
 _SHAPE = re.compile(r"words=(\d+) tools=(\d+) reasoning=(\d+)")
 _SEPARATORS = (" ", "\n    ", " é", "):\n", ' "')
+
+
+@dataclass
+class Run:
+    """The work of one request."""
+
+    head: str
+    cache_salt: str | None
+    prompt_tokens: int
+    started_at: float
+    ended_at: float = 0.0
+    output_tokens: int = 0
+    is_complete: bool = False
 
 
 def join_text(content: str | list[Json] | None) -> str:
@@ -85,6 +101,8 @@ class DigestServer:
         self.model, self.fault_rate = model, fault_rate
         self.last_body: Json = {}
         self.heads: set[str] = set()
+        self.runs: dict[str, list[Run]] = defaultdict(list)
+        """By the digest of the prompt."""
         self.word_interval_s = WORD_INTERVAL_S
 
     async def list_models(self, _: web.Request) -> web.Response:
@@ -106,9 +124,8 @@ class DigestServer:
             deltas = list(_iterate_deltas(body))
         except (ValueError, LookupError, TypeError, AttributeError) as error:
             return web.json_response({"error": {"message": repr(error)}}, status=400)
-        self.heads.update(
-            delta["content"] for delta in deltas if len(delta.get("content", "")) == 29
-        )
+        heads = [delta["content"] for delta in deltas if len(delta.get("content", "")) == 29]
+        self.heads.update(heads)
         has_fault = not is_probe and random.random() < self.fault_rate
         fault = random.choice(FAULT_KINDS) if has_fault else ""
         if fault.startswith("status"):
@@ -116,13 +133,15 @@ class DigestServer:
         response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
         await response.prepare(request)
         usage = {"prompt_tokens": len(json.dumps(body["messages"])) // 4, "completion_tokens": 0}
+        run = Run("".join(heads), body.get("cache_salt"), usage["prompt_tokens"], time.time())
+        self.runs[run.head[:16]].append(run)
 
         async def send_chunk(**fields: Any) -> None:
             await response.write(f"data: {json.dumps({**fields, 'usage': usage})}\n\n".encode())
 
         limit = random.randint(0, len(deltas)) if fault else body.get("max_tokens")
         for delta in deltas[:limit]:
-            usage["completion_tokens"] += 1
+            usage["completion_tokens"] = run.output_tokens = run.output_tokens + 1
             await send_chunk(choices=[{"delta": delta}])
             await asyncio.sleep(self.word_interval_s)
         if fault == "reset":
@@ -133,6 +152,7 @@ class DigestServer:
             reason = fault or ("length" if usage["completion_tokens"] < len(deltas) else "stop")
             await send_chunk(choices=[{"delta": {}, "finish_reason": reason}])
             await response.write(b"data: [DONE]\n\n")
+            run.ended_at, run.is_complete = time.time(), not fault
         return response
 
     @asynccontextmanager

@@ -20,41 +20,46 @@ class Mutant:
     expected_patterns: list[str]
 
 
-# The check that must fail, the file, the correct code and its replacement.
+# The message that only this defect causes, the file, the correct code and its replacement.
 MUTATIONS = (
     (
-        "check_service",
+        r"the total is \d+ us after",
         "scheduler/core/reports.py",
         "attempt.record.ceiling_us, None, now)\n\n    def _fail_sampled_streams",
         "attempt.record.service_us, None, now)\n\n    def _fail_sampled_streams",
     ),
     (
-        "check_charge",
+        r"exceeds the work by \d+ us; the limit is 0",
         "scheduler/state/usage.py",
         "return max(min_charge_us,",
         "return 1 + max(min_charge_us,",
     ),
     (
-        "check_reruns",
+        "with no fault of|overlaps its retry|ran twice",
         "scheduler/core/reports.py",
         "received_ids = {",
         "snapshot.attempts = []; received_ids = {",
     ),
     (
-        "check_order",
+        "precedes its dependency",
         "scheduler/core/submission.py",
         "request.parent, request.depends_on",
         "request.parent, ()",
     ),
-    ("check_streams", "gateway/compatible/rendering.py", "(channel, text)", "(channel, text[1:])"),
     (
-        "check_durability",
+        "delivered another text",
+        "gateway/compatible/rendering.py",
+        "(channel, text)",
+        "(channel, text[1:])",
+    ),
+    (
+        "has two results",
         "scheduler/log/writer.py",
         "encode_record(call))",
         "encode_record(msgspec.structs.replace(call, text=call.text[::-1])))",
     ),
-    ("check_statuses", "scheduler/core/submission.py", "if program.record.is_finished or", "if"),
-    ("check_private_cache", "gateway/prompts.py", "if self._is_private:", "if False:"),
+    (r"put c\d+ got 202", "scheduler/core/submission.py", "if program.record.is_finished or", "if"),
+    ("cached tokens", "gateway/prompts.py", "if self._is_private:", "if False:"),
 )
 # The same for `stock_clients`, with the message that it must print.
 AGENT_MUTATIONS = (
@@ -68,6 +73,19 @@ AGENT_MUTATIONS = (
     ("deleted output", "scheduler/log/writer.py", "batch.dropped_results += [call", "_ = [call"),
     ("unneeded prompt", "gateway/prompts.py", "prompt = call.retains_prompt", "prompt = True"),
 )
+SERVER_LOG_PATCHES = [
+    # A result that the host has held during a takeover is dropped.
+    (
+        "scheduler/core/reports.py",
+        "received_ids = {",
+        "snapshot.attempts = []; received_ids = {",
+    ),
+    (
+        "engine/adapter/attempt.py",
+        "bound_us - service_us)\n",
+        "bound_us - service_us) * 0; self.service_us //= 2\n",
+    ),
+]
 WRONG_TOKEN_COUNT = (
     "engine/adapter/attempt.py",
     "output_tokens=output.completion.final",
@@ -89,6 +107,7 @@ INFERENCE_PATCHES = [
 # A call leaves the shard's queue only by promotion, and only after three times the threshold.
 STARVATION_PATCHES = [
     ("policy/binding.py", "while other_loads and", "while priority_class is BATCH and"),
+    ("policy/binding.py", "if not idle_loads or", "if True or"),
     ("policy/call_queue.py", "peek(now - threshold_s)", "peek(now - 3 * threshold_s)"),
 ]
 # An agent stops at its first violation, so defects that would mask each other run separately.
@@ -96,7 +115,7 @@ MUTANTS = {
     "native": Mutant(
         "tests.acceptance local {} --duration-s=100 --workers=100 --burst-size=0",
         [mutation[1:] for mutation in MUTATIONS],
-        [f"{name}: [1-9]" for name, *_ in MUTATIONS],
+        [message for message, *_ in MUTATIONS],
     ),
     "progress": Mutant(
         "tests.acceptance local {} --duration-s=45 --workers=20 --burst-size=400 --no-faults",
@@ -112,6 +131,11 @@ MUTANTS = {
         "tests.acceptance.stock_clients {} --duration-s=100",
         [mutation[1:] for mutation in AGENT_MUTATIONS],
         [message for message, *_ in AGENT_MUTATIONS],
+    ),
+    "server-log": Mutant(
+        "tests.acceptance.stock_clients {} --duration-s=100",
+        SERVER_LOG_PATCHES,
+        ["which no fault has hit", "but the servers have logged"],
     ),
     "output": Mutant(
         "tests.acceptance.stock_clients {} --duration-s=3 --agents=4 --no-faults",

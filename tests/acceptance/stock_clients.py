@@ -17,6 +17,7 @@ from pathlib import Path
 
 from tests.acceptance.agents import AgentLoad
 from tests.acceptance.digest_server import DigestServer
+from tests.acceptance.evidence import read_json_lines
 from tests.acceptance.local import Cluster, inject_faults, resize_repeatedly
 from tests.acceptance.patching import SMALL_LOG_PATCHES, use_patched_source
 from tests.acceptance.recorder import AUTH_SETTINGS, open_recorder
@@ -64,7 +65,9 @@ async def check_deployment(arguments: argparse.Namespace) -> bool:
     return load.print_verdict()
 
 
-async def check_cluster(arguments: argparse.Namespace, cluster: Cluster) -> bool:
+async def check_cluster(
+    arguments: argparse.Namespace, cluster: Cluster, server: DigestServer
+) -> bool:
     directory, duration_s, seed = arguments.directory, arguments.duration_s, arguments.seed
     urls = cluster.list_gateway_urls()[:2]
     async with open_recorder(directory, urls) as recorder:
@@ -76,6 +79,8 @@ async def check_cluster(arguments: argparse.Namespace, cluster: Cluster) -> bool
                 inject_faults(cluster, directory / "faults.jsonl", fault_duration_s, seed),
                 resize_repeatedly(cluster, duration_s if arguments.resize else 0, max_cell_count=1),
             )
+            faults = list(read_json_lines(directory / "faults.jsonl"))
+            await load.check_server_logs([server], faults)
             await asyncio.to_thread(replace_by_backup, cluster, directory / "backup")
             check_backup(load, directory / "backup")
             await load.check_stored_results()
@@ -107,7 +112,7 @@ async def main() -> bool:
         options = [*TOPOLOGY.split(), "--store", arguments.store]
         options += [f"--server-url={url}" for url in server_urls]
         async with Cluster(arguments.directory, SETTINGS, *options) as cluster:
-            return await check_cluster(arguments, cluster)
+            return await check_cluster(arguments, cluster, server)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """Applies every check to every program, and prints the amount of evidence and the violations."""
 
 import json
+import re
 from collections import Counter, defaultdict
 from pathlib import Path
 
@@ -26,7 +27,7 @@ CHECKS = (
     check_work.check_progress,
     check_work.check_program_progress,
 )
-EXAMPLE_COUNT = 5
+EXAMPLE_COUNT = 12
 
 
 def count_evidence(program: ProgramEvidence, counts: Counter[str]) -> None:
@@ -75,5 +76,8 @@ def check_run(
     print(f"longest wait with outages {longest_wait_s:.0f} s, bound {bounds['progress_bound_s']} s")
     print(f"longest wait of a program with outages {longest_program_wait_s:.0f} s")
     for name, messages in violations.items():
-        print(f"{name}: {len(messages)} violations", *messages[:EXAMPLE_COUNT], sep="\n    ")
+        # One example of each kind, so that a frequent violation hides no other.
+        kinds = {re.sub(r"\S*\d\S*", "", message)[:50]: message for message in reversed(messages)}
+        examples = list(kinds.values())[:EXAMPLE_COUNT]
+        print(f"{name}: {len(messages)} violations", *examples, sep="\n    ")
     return not any(violations.values())

@@ -1,0 +1,68 @@
+"""Checks Rerun and P3 against what mock servers have logged, also for calls without an ID."""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from tests.acceptance.check_work import compute_cold_prefill_us
+from tests.acceptance.digest_server import Json, Run
+
+REPORT_DELAY_S = 2.0
+"""The time outside faults in which a server's result is committed and reaches its client."""
+
+
+@dataclass
+class AnsweredTurn:
+    has_id: bool
+    send_count: int
+    """The agent's requests, without the SDK's own retries."""
+    runs: list[Run]
+    """All runs of its prompt in its tenant's cache."""
+    delivered_run: Run
+
+
+def check_reruns(turn: AnsweredTurn, faults: list[Json]) -> Iterator[str]:
+    """A server completes a call once, unless a fault has cost that run or its reply.
+
+    Without an ID, each request that the agent itself sends can start a call.
+    """
+    runs = [
+        run
+        for run in turn.runs
+        if run.is_complete and run is not turn.delivered_run and not _is_lost(turn, run, faults)
+    ]
+    if len(runs) > (0 if turn.has_id else turn.send_count - 1):
+        yield f"{turn.delivered_run} repeats {runs}, which no fault has hit"
+
+
+def _is_lost(turn: AnsweredTurn, run: Run, faults: list[Json]) -> bool:
+    """A fault of another role loses nothing, but delays the result. `faults` are in time order."""
+    reported_at = run.ended_at + REPORT_DELAY_S
+    for fault in faults:
+        if fault["started_at"] > reported_at:
+            break
+        if fault["ended_at"] + REPORT_DELAY_S >= run.started_at:
+            can_lose_reply = not turn.has_id and fault["kind"] in ("kill-gateway", "pause-gateway")
+            if fault["engine_hosts"] or can_lose_reply:
+                return True
+            reported_at = max(reported_at, fault["ended_at"] + REPORT_DELAY_S)
+    return False
+
+
+def compute_service_us(run: Run) -> int:
+    """The published cost model, rounded down. A later token costs 100 us, and 8.2 ns per token."""
+    if not run.output_tokens:
+        return 0
+    decode_us = (run.output_tokens - 1) * (100 + 0.0082 * run.prompt_tokens)
+    return compute_cold_prefill_us(run.prompt_tokens) + math.floor(decode_us) - 2
+
+
+def check_service(turns: list[AnsweredTurn], service_us: int) -> Iterator[str]:
+    """P3 for the program of `turns`. Without an ID, another run can belong to another program."""
+    work_us = sum(
+        compute_service_us(run)
+        for turn in turns
+        for run in (turn.runs if turn.has_id else [turn.delivered_run])
+    )
+    if service_us < work_us:
+        yield f"the total is {service_us} us, but the servers have logged {work_us} us"
