@@ -2,14 +2,18 @@
 
 import json
 import math
+from bisect import bisect
 from collections import Counter, defaultdict
 from itertools import pairwise
 
 from .fleet import MOCK_MODELS, SIMULATED_MODELS
 from .mock_server import build_arguments, build_reasoning, extend_digest, hash_text
 from .record import Index, compute_service_us, get_error_code, get_program_key, is_rejected
+from .reruns import can_start_call, list_causes
 
 GRANT_US = 250_000
+MAX_BOUND_S = 1013
+"""That of scheduling.md for a threshold of 120 s and 640 slots. This fleet has 20 s and 96."""
 STABLE_FIELDS = ("status", "output", "finish_reason", "model", "attempt_count", "error")
 """What an upgrade keeps of a final call, beside the sequence number of a program in one model."""
 
@@ -331,6 +335,10 @@ class Checker(Index):
                 self.admissions.get((*key, call_id), event)["end"] < event["start"]
                 for call_id in event["dependencies"]
             )
+        for other in self.operations[event["operation"]] if not event["has_id"] else ():
+            result = self.final_results[get_program_key(other)].get(other.get("call"), {})
+            if result.get("status") == "completed" and not result["output"].get("tool_calls"):
+                return True  # An answer that the client has missed can have ended the program.
         is_follow_up = self.must_continue_program(event)
         return not (is_follow_up or (key[1] and key[1] == event["previous_program"]))
 
@@ -373,21 +381,15 @@ class Checker(Index):
             self.require(
                 "Servers see their own tool call IDs", not run["foreign_tool_ids"], run, first
             )
-        if not first.get("has_id", True) or operation in self.restored_operations:
+        if operation in self.restored_operations:
+            return
+        if not first.get("has_id", True):
+            self.check_runs_without_id([e for e in events if e["method"] == "POST"], runs)
             return
         for earlier, later in pairwise(runs):
-            nodes = (earlier["server"], self.hosts[earlier["server"]])
-            faults = self.list_faults(earlier["time"], later["time"])
-            causes = [
-                fault
-                for fault in faults
-                if fault["node"] in nodes
-                or fault["role"] == "all"
-                or (fault["role"] == "sch" and fault["action"] in ("partial", "oneway", "reset"))
-            ]
-            is_preempted = self.was_returned(events, earlier)
-            example = (operation, [{**run, "samples": None} for run in (earlier, later)], faults)
-            has_cause = causes or earlier["outcome"] == "error" or is_preempted
+            causes = list_causes(self, earlier, later["time"])
+            example = self.describe_rerun(events, earlier, later)
+            has_cause = self.can_be_retried(events, earlier, later)
             self.require("Rerun only after a fault or a preemption", has_cause, *example)
             is_cut_off = any(fault["action"] not in ("kill", "terminate") for fault in causes)
             is_serial = earlier["end"] < later["time"] + 1 or is_cut_off
@@ -397,18 +399,56 @@ class Checker(Index):
         for run in runs:  # A paused host can still send the request of a former attempt.
             nodes = (run["server"], self.hosts[run["server"]])
             is_late = any(
-                f["node"] in nodes for f in self.list_faults(run["time"] - 30, run["time"])
+                fault["node"] in nodes
+                and fault["action"] not in ("kill", "terminate")
+                and fault["start"] < acknowledged_at
+                for fault in self.list_faults(run["time"] - 30, run["time"])
             )
             is_early = run["time"] < acknowledged_at + 1
             self.require("P1 a final call does not run again", is_early or is_late, run, first)
 
+    def check_runs_without_id(self, events, runs):
+        """Each of the `copy_count` clients has its own call. In 0.4.0, fewer retries join."""
+        if not events or events[0]["start"] < self.upgraded_at:
+            return
+        examples = []
+        for earlier, later in pairwise(runs):
+            later = runs[-1] if events[0]["copy_count"] > 1 else later
+            if not (
+                self.can_be_retried(events, earlier, later)
+                or can_start_call(self, events, earlier, later["time"])
+            ):
+                examples.append(self.describe_rerun(events, earlier, later))
+        is_valid = len(examples) < events[0]["copy_count"]
+        self.require("Rerun without an ID only after a fault or a lost reply", is_valid, *examples)
+
+    def can_be_retried(self, events, run, later):
+        return (
+            run["outcome"] == "error"
+            or self.was_returned(events, run)
+            or list_causes(self, run, later["time"])
+        )
+
+    def describe_rerun(self, events, *runs):
+        def select_fields(items, *names):
+            return [[item.get(name) for name in names] for item in items]
+
+        faults = self.list_faults(runs[0]["time"], runs[1]["time"])
+        return (
+            runs[0]["operation"],
+            select_fields(runs, "server", "time", "end", "outcome", "token_count"),
+            select_fields(faults, "node", "action", "start", "end"),
+            select_fields(events, "gateway", "start", "end", "status", "is_marked", "error"),
+        )
+
     def was_returned(self, events, run):
         """Return whether the host has given up `run` for a call of a higher priority."""
-        return any(
+        has_id = events[0].get("has_id", True)
+        return run["outcome"] != "completed" and any(
             "is_returned" in line and run["time"] - 1 < line["time_unix_s"] < run["end"] + 3
             for key in set(map(get_program_key, events))
             for (call_id, _, _), lines in self.attempts[key].items()
-            if call_id[1:] == str(run["operation"])
+            if call_id[1:] == str(run["operation"]) or not has_id
             for line in lines
         )
 
@@ -424,6 +464,13 @@ class Checker(Index):
             ):
                 for key in keys if operation not in self.restored_operations else ():
                     runs_by_program[key] += self.runs[operation].values()
+            elif operation not in self.restored_operations:
+                runs = self.runs[operation]
+                for event in events:  # A sampled reply names its run.
+                    if event["is_done"] and event["method"] == "POST":
+                        run_id = next(iter(runs)) if len(runs) == 1 else event["text"][-8:]
+                        if run_id in runs:
+                            runs_by_program[get_program_key(event)].append(runs[run_id])
         for key, event in self.states:
             service_us, attempts = (
                 event["body"]["attained_service"]["service_us"],
@@ -570,7 +617,10 @@ class Checker(Index):
         )
 
     def check_progress(self):
-        """Measure the time from the admission of a program's call to the program's next work."""
+        """Measure the time from the admission of a program's call to the program's next work.
+
+        The bound is the last one that was published before that admission.
+        """
         bounds = [
             (event["end"], event["body"]["worst_case_bound_s"])
             for event in self.all_requests
@@ -584,9 +634,7 @@ class Checker(Index):
                 times = (line["time_unix_s"] for line in lines if line["decode_tokens"])
                 end = min((time for time in times if time > start), default=start)
                 wait_s = end - start - self.measure_outage_s(start, end, ("db", "sch", "all"))
-                bound_s = (
-                    min(bounds, key=lambda sample: abs(sample[0] - start))[1] if wait_s > 20 else 20
-                )
+                bound_s = min(bounds[max(bisect(bounds, (start,)) - 1, 0)][1], MAX_BOUND_S)
                 self.require(
                     "P5 a program gets a token within the bound",
                     wait_s <= bound_s,

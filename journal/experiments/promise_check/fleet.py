@@ -232,7 +232,7 @@ class Fleet:
             node.send_signal(signal.SIGCONT)
         else:
             if action == "partial":
-                node.filter_packets(self.random.sample(peers, len(peers) // 2))
+                node.filter_packets(peers := self.random.sample(peers, len(peers) // 2))
             elif action == "isolate":
                 node.filter_packets(peers)
             else:
@@ -249,6 +249,7 @@ class Fleet:
             start=started_at,
             is_primary=is_primary,
             group_size=len(group),
+            peers=[peer.name for peer in peers],
         )
         if node.role == "db":
             await asyncio.sleep(3)

@@ -1,13 +1,14 @@
 """Plants one defect per rule in a copy of a record, and requires that the checker reports it."""
 
 import copy
+import math
 import multiprocessing
 import sys
 
 from .check import Checker
 from .record import get_program_key, is_rejected
 
-PROCESS_COUNT = 5
+PROCESS_COUNT = 3
 
 
 class Planter:
@@ -24,7 +25,7 @@ class Planter:
             if predicate(event) and not checker.is_restored(event)
         )
 
-    def find_reply(self, predicate=lambda event: True):
+    def find_reply(self, predicate=lambda event: True, has_id=True):
         """Return the first whole reply of a call of tenant `a` that a mock server ran once."""
         checker = self.checker
         return self.find_request(
@@ -33,7 +34,8 @@ class Planter:
                 and e["tenant"] == "a"
                 and e["token_count"] > 5
                 and e is checker.operations[e["operation"]][0]
-                and e["has_id"]
+                and e["has_id"] == has_id
+                and (has_id or len(checker.operations[e["operation"]]) == 1)
                 and len(checker.runs[e["operation"]]) == 1
                 and predicate(e)
             )
@@ -76,6 +78,8 @@ class Planter:
             calls = list(checker.final_results[key].values())
             if (
                 key[1][0] == "p"
+                and key[1][1].isdigit()
+                and not any(map(checker.rejections.get, checker.program_operations[key]))
                 and key not in checker.restored_programs
                 and len(calls) == 1
                 and all(
@@ -104,28 +108,57 @@ class Planter:
         lines = (line for line in self.record["servers"] if line["operation"] == operation)
         return next(line for line in lines if line["event"] == "start")
 
-    def repeat_run(self, delay_s):
-        """The repeated run has no fault near it."""
+    def repeat_run(self, delay_s, has_id=True):
+        """Return the reply and the run of a call that now runs again. No fault is near it."""
+        checker = self.checker
 
         def is_quiet(event):
-            faults = self.checker.list_faults(event["start"] - 30, event["end"] + delay_s)
-            [run] = self.checker.runs[event["operation"]].values()
-            nodes = (run["server"], self.checker.hosts[run["server"]], "")
+            [run] = checker.runs[event["operation"]].values()
+            nodes = (run["server"], checker.hosts[run["server"]], event["gateway"], "")
             return event["token_count"] >= 100 and not any(
-                f["node"] in nodes
-                or (
-                    (f["role"] == "sch" and f["action"] in ("partial", "oneway", "reset"))
-                    and f["end"] + 8 > event["start"]
-                )
-                for f in faults
+                fault["node"] in nodes or fault["role"] in ("sch", "db")
+                for fault in checker.faults
+                if fault.get("backup_at", fault["start"]) < event["end"] + 3
+                and event["start"] < fault["end"] + 3
             )
 
-        operation = self.find_reply(is_quiet)["operation"]
+        reply = self.find_reply(is_quiet, has_id)
         self.record["servers"] += [
             line | {"run": "second", "time": line["time"] + delay_s}
             for line in self.record["servers"]
-            if line["operation"] == operation
+            if line["operation"] == reply["operation"]
         ]
+        return reply, *checker.runs[reply["operation"]].values()
+
+    def repeat_run_near_fault(self, action, offset_s, duration_s):
+        """The fault hits the run's host, and starts `offset_s` after the run."""
+        _, run = self.repeat_run(30)
+        start, host = run["time"] + offset_s, self.checker.hosts[run["server"]]
+        fault = {"kind": "fault", "node": host, "role": "host", "action": action}
+        self.record["events"].append(fault | {"start": start, "end": start + duration_s})
+
+    def repeat_run_for_retry(self):
+        """A marked retry follows a timeout in mid-run, and should have joined."""
+        reply, run = self.repeat_run(1, has_id=False)
+        reply["is_marked"] = True
+        timeout = {"status": 0, "is_done": False, "text": "", "has_clean_end": False}
+        self.record["events"].append(reply | timeout | {"end": run["time"] + 0.1})
+        self.record["events"][-1].pop("final_texts", None)
+
+    def hide_service_of_resent_call(self):
+        """The server has worked more for a call without any ID, which took two requests."""
+        checker = self.checker
+        reply = self.find_request(
+            lambda e: (
+                e.get("is_done")
+                and not (e["has_id"] or e["headers"])
+                and len(checker.operations[e["operation"]]) > 1 == len(checker.runs[e["operation"]])
+                and get_program_key(e) in checker.final_states
+            )
+        )
+        for line in self.record["servers"]:
+            if line["operation"] == reply["operation"] and line["event"] == "start":
+                line["prompt_tokens"] += 10**8
 
     def run_rejected_call(self):
         operations = self.checker.operations
@@ -133,11 +166,16 @@ class Planter:
         line = self.find_run_start() | {"run": "second", "operation": event["operation"]}
         self.record["servers"].append(line)
 
-    def delay_tokens(self):
-        key, _ = self.find_admission(lambda event: event["status"] == 202)
+    def delay_tokens(self, delay_s=10**6, raised_after_s=math.inf):
+        """From `raised_after_s` after the admission on, the published bound covers the delay."""
+        key, admission = self.find_admission(lambda event: event["status"] == 202)
+        for event in self.checker.all_requests:
+            is_raised = event["end"] > admission["end"] + raised_after_s
+            if is_raised and "worst_case_bound_s" in event.get("body", {}):
+                event["body"]["worst_case_bound_s"] = 10**7
         for lines in self.checker.attempts[key[:2]].values():
             for line in lines:
-                line["time_unix_s"] += 10**6
+                line["time_unix_s"] += delay_s
 
     def expire_program(self):
         self.record["events"].append({"kind": "retention", "retention_s": 10**6, "end": 0})
@@ -159,6 +197,7 @@ def is_stream(event):
     return event["is_stream"]
 
 
+# By the rule that must report it, and after " / " the variant.
 DEFECTS = {
     "No process exits by itself": lambda p: p.record["events"].append({"kind": "exit"}),
     "No process logs a traceback": lambda p: p.record["tracebacks"].append("sch00.log"),
@@ -192,6 +231,7 @@ DEFECTS = {
     "P2 sequence numbers have no gap": lambda p: p.find_page().pop(1),
     "P3 service covers the ledgers": lambda p: p.change_service(lambda value: value - 1),
     "P3 service covers the servers' logs": lambda p: p.change_service(lambda value: value - 5),
+    "P3 service covers the servers' logs / resent": lambda p: p.hide_service_of_resent_call(),
     "P4 429 and 503 have Retry-After": lambda p: p.find_request(
         lambda e: e["status"] == 429
     ).update(retry_after=None),
@@ -213,12 +253,27 @@ DEFECTS = {
         p.find_admission(lambda e: e["dependencies"])[1]
     ),
     "P5 a program gets a token within the bound": lambda p: p.delay_tokens(),
+    "P5 a program gets a token within the bound / raised": lambda p: p.delay_tokens(1000, 0),
+    "P5 a program gets a token within the bound / excessive": lambda p: p.delay_tokens(10**6, -60),
     "Charge equals the servers' logs": lambda p: p.change_service(lambda value: value + 5),
     "Charge is exact without a lost attempt": lambda p: p.change_service(lambda value: value + 1),
     "Charge of a lost attempt is at most its grant": lambda p: p.change_service(
         lambda value: value + p.checker.max_ceiling_us + 10**6, True
     ),
     "Rerun only after a fault or a preemption": lambda p: p.repeat_run(3),
+    "Rerun only after a fault or a preemption / earlier": lambda p: p.repeat_run_near_fault(
+        "kill", -10, 5
+    ),
+    "Rerun only after a fault or a preemption / later": lambda p: p.repeat_run_near_fault(
+        "kill", 20, 5
+    ),
+    "Rerun only after a fault or a preemption / short": lambda p: p.repeat_run_near_fault(
+        "pause", 0.5, 1.2
+    ),
+    "Rerun without an ID only after a fault or a lost reply": lambda p: p.repeat_run(3, False),
+    "Rerun without an ID only after a fault or a lost reply / retry": lambda p: (
+        p.repeat_run_for_retry()
+    ),
     "Rerun overlaps only after a cut-off": lambda p: p.repeat_run(0.1),
     "Stream deltas equal the final event": lambda p: p.find_reply(
         lambda e: "final_texts" in e
@@ -267,9 +322,10 @@ DEFECTS = {
 }
 
 
-def detect_defect(rule, record, checker):
+def detect_defect(name, record, checker):
     """Run this in a forked process, whose record is a copy. It exits with 0 after a detection."""
-    DEFECTS[rule](Planter(record, checker))
+    DEFECTS[name](Planter(record, checker))
+    rule = name.partition(" / ")[0]
     sys.exit(len(Checker(record).violations[rule]) <= len(checker.violations.get(rule, ())))
 
 

@@ -1,0 +1,80 @@
+"""Decides which faults, and which requests without an ID, explain a call's next run on a server."""
+
+import math
+
+from .record import get_error_code, is_rejected
+
+REPORT_DELAY_S = 2
+"""The time outside faults in which the end of a run is committed, or a healed node reconnects."""
+MIN_DURATIONS_S = {"pause": 2, "isolate": 1, "partial": 1, "oneway": 1}
+"""A shorter fault ends within a host's lease of 3.5 s, even after TCP's backoff."""
+DRAIN_TIMEOUT_S = 10
+CANCELLATION_DELAY_S = 10
+"""After its client has disconnected, a call without an ID waits this long for a retry."""
+SHARD_ROLES = ("db", "sch", "all")
+
+
+def overlaps(fault, start, end):
+    return fault["start"] < end and start < fault["end"] + REPORT_DELAY_S
+
+
+def find_report_time(index, run):
+    """Return when the result of `run` was committed at the latest."""
+    reported_at = run["end"] + REPORT_DELAY_S
+    for fault in sorted(index.faults, key=lambda fault: fault["start"]):
+        if fault["role"] in SHARD_ROLES and fault["start"] < reported_at:
+            reported_at = max(reported_at, fault["end"] + 2 * REPORT_DELAY_S)
+    return reported_at
+
+
+def list_causes(index, run, retried_at):
+    """Return the faults that have hit `run` before its end was committed."""
+    host, causes = index.hosts[run["server"]], []
+    for fault in index.list_faults(run["time"], retried_at):
+        action, end = fault["action"], find_report_time(index, run)
+        if fault["node"] == run["server"]:
+            end = run["end"] + REPORT_DELAY_S
+        elif fault["node"] == host and action == "terminate":
+            end -= DRAIN_TIMEOUT_S
+        elif action == "restore":  # It loses what was committed after its backup.
+            end += fault["start"] - fault["backup_at"]
+        elif fault["role"] == "sch":  # One that still holds its lease can take a host for lost.
+            if action not in ("partial", "oneway", "reset") or host not in fault["peers"]:
+                continue
+        elif fault["node"] != host and fault["role"] != "all":
+            continue
+        is_long = fault["end"] - fault["start"] >= MIN_DURATIONS_S.get(action, 0)
+        if is_long and overlaps(fault, run["time"], end):
+            causes.append(fault)
+    return causes
+
+
+def can_start_call(index, requests, run, retried_at):
+    """Return whether api.md lets a resend without an ID start a call instead of joining `run`."""
+    unanswered = [
+        request
+        for request in requests
+        if not (request["is_done"] or is_rejected(request)) and request["start"] < retried_at
+    ]
+    for request in unanswered:
+        faults = [f for f in index.faults if overlaps(f, request["start"], retried_at)]
+        has_gateway_fault = any(fault["node"] == request["gateway"] for fault in faults)
+        if get_error_code(request) in ("stream_diverged", "call_failed", "call_cancelled"):
+            is_allowed = request["end"] > run["time"]
+        elif run["outcome"] == "completed" and (
+            has_gateway_fault or abs(request["end"] - run["end"]) < 1
+        ):
+            is_allowed = True  # The limit "Lost replies".
+        elif not request["is_marked"] and (
+            request["text"]
+            or request["reasoning"]
+            or has_gateway_fault
+            or any(fault["role"] in SHARD_ROLES for fault in faults)
+        ):
+            is_allowed = True
+        else:  # The resend can have reached the shard too late.
+            left_at = min((item["end"] for item in unanswered), default=math.inf)
+            is_allowed = has_gateway_fault and retried_at > left_at + CANCELLATION_DELAY_S
+        if is_allowed:
+            return True
+    return False
