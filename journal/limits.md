@@ -13,7 +13,7 @@ The proofs are arguments, and assume stock clients and servers. The numbers are 
 
 **A rollback of every witness: proof.** Snapshot all machines. In one run they then stay off for an hour. In the other they serve for
 that hour, and are put back. Every disk, memory and clock is then equal, and a client's read or new call carries no position. The first
-fleet must serve, so the second does. A further witness only adds a machine to "all". With one intact cell the runs differ, so that case is a known issue.
+fleet must serve, so the second does. A further witness only adds a machine to "all". With one intact cell the runs differ, so that was [a bug](bugs/restored-machines-are-served.md).
 
 **Restored calls: proof.** A backup is the same whatever happens after it.
 
@@ -59,9 +59,28 @@ For programs that still have their text, only the last row's alternative was bui
 | | A deleted call under another model's name | Proof. The tombstone has no call IDs, so the request equals a new call of the program's remaining model, which must run |
 | By 0.2.0 | A follow-up with new instructions | Proof for finished programs. For others, a prototype rejected 4 correct repeats ([old records](bugs/old-records-lack-fields.md)) |
 
+## Known issues that lose data or answer wrongly
+
+These are bugs, not limits. "Neither" means that an entry has no proof, and that no fix was built.
+
+| Entry | Kind | Evidence, or the untried fix |
+|---|---|---|
+| A restored cell serves before its witness starts | Proof, if cells start independently | Until the previous cell answers, the scheduler has the same information as after a plain restart during that cell's outage, in which it must serve |
+| Neighbouring cells restored together | Neither | Each cell could witness all others, at a number of connections that grows with the square of the fleet |
+| A program in both a missed cell and its substitute | Proof | Both cells have acknowledged results under the same sequence numbers, so no merge keeps P1 and P2. All [other programs](bugs/recovery-calls-newer-results-older.md) are kept |
+| A missed cell's slots that were moving | Neither | The substitute could become a further source of that move |
+| A backup from during a resize, before the finalization | Proof for this design | Three shards have a part of the slot, and a node of 0.5.0 reads one source. The [alternatives](earlier-sources.md#options) were only reasoned about |
+| Two programs with one ID after an undone restore | Proof for the results, neither for the deletion | Both histories are acknowledged, and can share call IDs. A forwarding record with several sessions would let one deletion reach both |
+| The repeat of a recovery that has released a store | Proof | A held store equals its own snapshot that was put back after [further exports](bugs/recovery-aborts-intact-calls.md) |
+| A repeated recovery beside an undamaged cell that did not serve | Neither | Each store could get its own hold version |
+| Errors that spare test requests | Proof that some timeout is needed | A request that causes its own error equals one in a longer fault, and must become final (P4). Longer timeouts [were tried](bugs/server-errors-end-admitted-calls.md), and made invalid requests wait for minutes |
+| An answer beyond 32,768 tokens on a short server | Neither | Sending all such calls to the longest servers was [rejected by reasoning](eligibility.md#decision). An unstreamed call could run again there |
+| A dense prompt on a server that counts no tokens | Neither | One token per byte is a bound, and would send most calls to the longest servers |
+| Recomputes on a generic server | Proof | Until the server counts a prompt, one that fills its cache equals one that does not, and P3 needs [the bound](bugs/recompute-bound-overcharges.md) |
+
 ## Entries that became known issues
 
-Each has a possible fix that was not tried, and an expected failure in tests/known_issues.
+Each has neither a proof nor a failed attempt. It has a possible fix that was not tried, and an expected failure in tests/known_issues.
 
 | Entry | Untried fix | Test |
 |---|---|---|
