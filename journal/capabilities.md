@@ -8,10 +8,12 @@ of the calls with tools. One without a chat template was not enrolled at all, al
 - [Eligibility](eligibility.md) filters by it after the variant and before the context, and counts it among the names that an engine
   offers. Placement, promotion, moves, admission and the bound therefore need no rule of their own.
 - The balancer gives each shard a capable engine with the longest context among those. Until then, and for 5 minutes after the last
-  one has left, the call waits. If no server has the capability, the call gets a server's own answer.
+  one has left, the call waits. If no server has the capability, the call gets a server's own answer. The shard's
+  log has the same memory for its next owner. Only a departure starts the wait, and not the test of a server that had counted as capable.
 - A gateway does not know the tools that a native call inherits from its parent. An incapable host returns such a call once.
 - vLLM is tested at its enrolment, and SGLang states its parser. Any other server is tested after its first rejection of a call
   with tools, which is then retried. The wording of that rejection decides nothing, because an error can quote a tenant's input.
+  Nor does a variant's rejection, because a router's variants are separate models.
 
 **Options that were not built,** and so have no numbers:
 
@@ -25,4 +27,5 @@ of the calls with tools. One without a chat template was not enrolled at all, al
 `plas status` fails if another server of the model has the capability, or if a call has needed it in the last 5 minutes.
 
 **Limits.** The balancer's demand counts an incapable engine as capacity, and its loans for a variant ignore capabilities. Both
-last only until the operator repairs the server that the status names.
+last only until the operator repairs the server that the status names. If the last untested server proves incapable just
+after a departure, or within 5 minutes of a takeover, its calls with tools wait that long for their rejection.

@@ -9,7 +9,8 @@
 for a request that names another. The test for a missing rank accepted any error but a 400 with unknown wording.
 
 **Fix.** A server that rejects a chat request and completes a text lacks the [capability](../capabilities.md) `chat`, and gets text
-completions as tests. Except on vLLM and SGLang, whose variants run together, a test names the model of the latest request. Any
+completions as tests. Except on vLLM and SGLang, whose variants run together, a test names the model of the latest request. If
+it fails, the server's own model decides, or one request for a model that cannot load would remove a router again and again. Any
 rejection of the missing rank counts if rank 0 works. With `--server-kind vllm`, the Rust frontend also gets vLLM's option tests.
 
 **Cost.** One more request for each failed enrolment test.

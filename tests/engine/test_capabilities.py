@@ -104,3 +104,23 @@ def test_server_without_a_chat_template_gets_only_text_completions(fleet, server
     assert response.json()["choices"][0]["text"] == build_text(0, 2)
     assert send_chats(fleet) == {400 if server_count == 1 else 200}
     wait_for_problem(fleet, f"server {base.url} rejects chat requests")
+
+
+def test_only_generic_server_gives_its_rejection_without_a_wait(fleet):
+    [server] = fleet.create_servers(1)
+    server.model["owned_by"], server.is_valid = "other", lambda body: "tools" not in body
+    fleet.start("--shards=1")
+    assert send_chats(fleet, tools=TOOLS) == {422}
+
+
+def test_variant_that_rejects_tools_does_not_mark_its_server(fleet):
+    servers = fleet.create_servers(2)
+    for server in servers:
+        server.model["owned_by"] = "other"
+    servers[0].adapters = [{"id": "tiny"}]
+    servers[0].is_valid = lambda body: body["model"] == "mock" or "tools" not in body
+    fleet.start("--server-concurrency=2", "--shards=1")
+    messages = [{"role": "user", "content": "first"}]
+    assert post_request(fleet, model="tiny", messages=messages, tools=TOOLS).status_code == 422
+    assert send_chats(fleet, tools=TOOLS) == {200}
+    assert count_tasks(servers[0]) > 0

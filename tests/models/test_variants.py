@@ -212,3 +212,20 @@ def test_canary_names_the_variant_that_a_router_has_loaded(fleet, owner):
     fleet.client.submit_call("p", "c0", build_request("task", 4, model="second"))
     wait_until(lambda: len(models) > 1)
     assert set(models) == {"second"}
+
+
+@pytest.mark.parametrize(("owner", "status"), [("llamacpp", 500), ("other", 400)])
+def test_variant_that_always_fails_does_not_remove_its_server(fleet, owner, status):
+    server, other = fleet.create_servers(2)
+    server.model["owned_by"] = other.model["owned_by"] = owner
+    server.adapters, server.validation_error = [{"id": "broken"}], (status, "failed to load")
+    server.is_valid = lambda body: body["model"] == "mock"
+    fleet.start()
+    fleet.client.submit_call("p", "c0", build_request("task", 4, model="broken"))
+    wait_until(
+        lambda: (
+            len(list_requested_models(server, "task")) > 1
+            or fleet.client.get_call("p", "c0").status == "failed"
+        )
+    )
+    assert "has left the fleet" not in fleet.read_engine_log()

@@ -34,15 +34,30 @@ def test_longer_server_without_the_capability_causes_no_overflow_and_no_retry(ha
 
 
 @pytest.mark.parametrize("has_returned", [False, True])
-def test_call_waits_for_the_only_capable_server_to_restart(harness, has_returned):
+@pytest.mark.parametrize("takeover_count", [0, 2])
+def test_call_waits_for_the_only_capable_server_to_restart(harness, has_returned, takeover_count):
     harness.hosts[2].report(EngineFailed(0))
     submit_tool_call(harness)
-    harness.advance(RESTART_TIMEOUT_S - 10, harness.host)
+    for _ in range(takeover_count):
+        harness.advance(100, harness.host)
+        harness.restart()
+    harness.advance(RESTART_TIMEOUT_S - 10 - 100 * takeover_count, harness.host)
     assert not harness.host.take_commands(Dispatch)
     host = harness.add_host(is_server=True) if has_returned else harness.host
     harness.advance(15, harness.host, host)
     host.complete_next(**{} if has_returned else REJECTION)
     assert harness.get_call("c0").status == ("completed" if has_returned else "failed")
+
+
+def test_new_owner_waits_for_the_host_of_the_capable_server(harness):
+    submit_tool_call(harness)
+    harness.hosts[2].complete_next()
+    harness.restart()
+    submit_tool_call(harness, "c1")
+    assert not harness.host.take_commands(Dispatch)
+    harness.hosts[2].attach()
+    harness.advance(2, *harness.hosts.values())
+    assert harness.complete_all() == [harness.hosts[2].peer]
 
 
 def test_rejection_by_the_only_server_of_a_variant_is_final(harness):

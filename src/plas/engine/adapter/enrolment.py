@@ -354,7 +354,7 @@ class Enrolment:
                 if dispatch.variant and error.status in (400, 404):
                     await self._breaker.check_variant(dispatch.variant)
                 if request.conversation.offers_tools():
-                    await self._breaker.check_tools(error)
+                    await self._breaker.check_tools(error, dispatch.variant)
                 if (
                     isinstance(error, ResponseTooLargeError)
                     and dispatch.sampling.returns_token_data
@@ -388,7 +388,8 @@ class Enrolment:
             self._end_attempt(attempt_id, "failed", f"{reason} rejects: {rejection}", 400)
         else:
             self._busy_counts.pop(attempt_id, None)
-            self._info.are_tools_tested |= request.conversation.offers_tools()
+            if not dispatch.variant:
+                self._info.are_tools_tested |= request.conversation.offers_tools()
             self._end_operation(attempt_id, partial(self.engine.complete_request, attempt_id))
             self._host.flush_first_call(dispatch)
 

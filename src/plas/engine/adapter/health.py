@@ -160,7 +160,12 @@ class CircuitBreaker:
         if self._has_answered or self._info.response_model or not self._has_other_engines():
             return None
         try:
-            await send_probe_variants(self._client, self._info, self._get_probe_model())
+            with contextlib.suppress(ProbeRejectedError):  # A variant can be for embeddings.
+                if model := self._get_probe_model():
+                    await send_probe_variants(self._client, self._info, model)
+                    self._has_answered = True
+                    return None
+            await send_probe_variants(self._client, self._info)
             self._has_answered = True
         except ProbeRejectedError as error:
             return self._disqualify(error)
@@ -183,14 +188,16 @@ class CircuitBreaker:
             info.evicted_variants = info.evicted_variants - {model}
             self._report_offer()
 
-    async def check_tools(self, error: ServerError) -> None:
+    async def check_tools(self, error: ServerError, variant: str) -> None:
         """Call this with the `error` of a request with tools, which the server can always give."""
         info = self._info
         if info.are_tools_tested or info.missing_capabilities or not can_reject_tools(error):
             return
+        if variant and self._has_independent_variants():
+            return
         with contextlib.suppress(ServerError, TimeoutError):  # The next error repeats the test.
             async with asyncio.timeout(CANARY_TIMEOUT_S):
-                await probe_tools(self._client, info, self._get_probe_model())
+                await probe_tools(self._client, info)
         if info.missing_capabilities:
             logger.warning("%s", info.missing_capabilities[TOOLS_CAPABILITY])
             self._report_offer()
@@ -338,9 +345,11 @@ class CircuitBreaker:
         def has_other_work() -> bool:
             return bool(requests.by_attempt) or requests.received_at >= started_at
 
-        result = await send_canary(
-            self._client, self._info, has_other_work, self._get_probe_model()
-        )
+        model = self._get_probe_model()
+        result = await send_canary(self._client, self._info, has_other_work, model)
+        if model and (error := result.error) and not (error.is_overload() and has_other_work()):
+            requests.latest_variant = ""  # The failure can be that of one variant.
+            result = await send_canary(self._client, self._info, has_other_work, "")
         requests.needs_step_time = False
         self.back_off(result.error)
         if result.has_tokens:
@@ -412,9 +421,12 @@ class CircuitBreaker:
 
     def _get_probe_model(self) -> str:
         """llama.cpp's router, for one, unloads its model for a request that names another."""
-        if self._info.kind in ("vllm", "sglang"):  # Their variants run together.
-            return ""
-        return self._info.variants.get(self._requests.latest_variant, "")
+        variant = self._requests.latest_variant if self._has_independent_variants() else ""
+        return self._info.variants.get(variant, "")
+
+    def _has_independent_variants(self) -> bool:
+        """Those of vLLM and SGLang run together, and share their server's options."""
+        return self._info.kind not in ("vllm", "sglang")
 
     def _disqualify(self, error: ServerError) -> ServerError:
         self._disqualification = error

@@ -52,7 +52,7 @@ class PoolEngines:
         self.context_tokens = RecentMaximum.restore(
             window_s, record.context_tokens, record.context_lost_at, now
         )
-        self.capabilities = PoolCapabilities(window_s)
+        self.capabilities = PoolCapabilities(record, time_scale, now)
         self._variant_contexts = {
             name: RecentMaximum.restore(window_s, *context, now)
             for name, context in zip(record.variants, record.variant_contexts, strict=False)
@@ -79,6 +79,7 @@ class PoolEngines:
         if engine.spec.variants:
             self.variants.engine_left_at = now
         if not self._has_equal_engine(engine):
+            self.capabilities.engine_left_at = now
             self.record_engines(now)
 
     def set_fleet(self, summary: ModelSummary, now: float) -> None:
@@ -230,7 +231,7 @@ class PoolEngines:
 
     def _replace_summary(self, summary: ModelSummary, now: float) -> None:
         if summary.engine_count < self.fleet.engine_count:
-            self.variants.engine_left_at = now
+            self.variants.engine_left_at = self.capabilities.engine_left_at = now
         self.fleet = summary
 
     def _get_recent_context_tokens(self, variant: str) -> int:

@@ -92,6 +92,7 @@ class ModelPool:
             self.engines.variants.logged_names,
             self.engines.variants.unloaded_names,
             self.engines.list_variant_contexts(),
+            self.engines.capabilities.list_contexts(),
         )
 
     def expects_service(self, now: float) -> bool:
