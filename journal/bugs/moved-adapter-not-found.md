@@ -10,7 +10,8 @@ knew the name got the call, however it knew it.
 
 **Fix.** A name selects a model whose servers list it, then one whose servers can return, and only then one that remembers it.
 Among equals, a model without an alias is last. A running program moves only once its own model counts the adapter as unloaded,
-and only to a model that has it, so neither a restart nor a glob changes its weights.
+and only to a model that has it, so neither a restart nor a glob changes its weights. Until its hosts have attached, a
+new owner takes from the log which names were listed.
 
 **Cost.** While two models list one name, new programs use the second during a restart of all servers of the first.
 

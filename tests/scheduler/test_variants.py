@@ -150,3 +150,20 @@ def test_new_programs_of_a_variant_leave_a_drained_model(build_harness, drain):
     harness.advance(2, harness.host, large_host)
     harness.submit("c0", model_name="sql")
     assert harness.complete_all() == [(harness.host if drain == "none" else large_host).peer]
+
+
+@pytest.mark.parametrize("has_left", [False, True])
+def test_takeover_remembers_which_model_lists_a_variant(build_harness, has_left):
+    harness = build_two_models(build_harness)
+    large_host = harness.add_host(model="large", variants=("sql",))
+    if has_left:
+        harness.host.report(EngineFailed(0))
+    harness.advance(5, harness.host, large_host)
+    harness.submit("c0", model_name="large")
+    large_host.complete_next()
+    table = harness.shard.pools.table
+    harness.fail_over()
+    harness.shard.apply_model_table(table, harness.now)
+    large_host.attach()
+    harness.submit("c1", model_name="sql")
+    assert harness.complete_all() == [large_host.peer] * has_left

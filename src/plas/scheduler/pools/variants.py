@@ -45,6 +45,9 @@ class PoolVariants:
         self._deadlines = dict.fromkeys(record.variants, now + RESTART_TIMEOUT_S * time_scale)
         """Until when the calls for each name wait for an engine. The latest name is the last."""
         self._deadlines |= dict.fromkeys(record.unloaded_variants, now)
+        contexts = zip(record.variants, record.variant_contexts, strict=False)
+        self._lost_names = {name for name, (size, lost_at) in contexts if lost_at or not size}
+        """Those whose engines had left under the previous owner."""
         self.engine_left_at = -math.inf
         """When the fleet last lost an engine, or the shard one that lists a variant."""
         self._first_use_times: dict[str, float] = {}
@@ -63,11 +66,12 @@ class PoolVariants:
         return name in self.listed_names or now < self._deadlines.get(name, -math.inf)
 
     def get_availability(self, name: str) -> Availability:
-        """Just after a takeover, an expected name counts as listed, because hosts still attach."""
+        """Just after a takeover, a listed name still counts as that, because hosts still attach."""
         if not self.is_expected(name, self._updated_at):
             return Availability.UNLOADED if name in self else Availability.UNKNOWN
         is_new = self._updated_at < self._created_at + LISTING_DELAY_S * self._time_scale
-        return Availability.LISTED if is_new or name in self.listed_names else Availability.EXPECTED
+        is_listed = name in self.listed_names or (is_new and name not in self._lost_names)
+        return Availability.LISTED if is_listed else Availability.EXPECTED
 
     def is_absent(self, name: str, now: float) -> bool:
         """Return whether a call for the variant `name` must wait until the shard has its engine."""
