@@ -24,6 +24,8 @@ so the difficulty is to find that program again from a follow-up that names only
 - **A moving slot** is out while any of its holders is, because its new shard admits no program before the source has answered.
 - **A new turn** is diverted. A reply without tool calls ends a program whose requests offer tools, so the next turn starts a new one
   in any cell. Without tools, the history continues the failed cell's program, and diverting it would reset its service.
+  An unmarked retry of a turn's first call then runs again. In 0.5.0 it waited, and then also ran again after a scheduler's crash or pause
+  (10 of 10 each), since only a marked retry joins after a takeover. It joined only after a pause of the store (10 of 10).
 - **A rejected diverted request.** The fallback shard keeps the retry key and the next attempt's number for 5 minutes. That attempt
   alone can start a program there. Without the number, attempt 3 could run beside an attempt 2 that has reached the cell through
   another gateway. A table in the gateway would have needed no field, but a proxy sends the retry to any gateway.

@@ -82,12 +82,10 @@ def derive_fallback_roots(
 
 
 def list_fallback_roots(slot_map: SlotMap, tenant: str, root: str) -> list[str]:
-    """Return those that can be in use. A resize only appends to the result.
+    """Return all of them. The result selects where a call ID is stored, so no resize changes it.
 
     A shard that gives up slots keeps its first ones, so the two further roots rarely share a cell.
     """
-    if not (slot_map.resize or slot_map.resized_slot_count):
-        return derive_fallback_roots(slot_map, tenant, root, 1)
     roots = derive_fallback_roots(slot_map, tenant, root, CANDIDATE_ROOT_COUNT)
     candidates = sorted(
         roots[FALLBACK_ROOT_COUNT:],
@@ -98,8 +96,22 @@ def list_fallback_roots(slot_map: SlotMap, tenant: str, root: str) -> list[str]:
 
 def list_locations(owners: Owners, tenant: str, root: str) -> list[Location]:
     """Return the location of `root`, and then those of the fallback roots that can be in use."""
-    roots = (root, *list_fallback_roots(owners.slot_map, tenant, root))
-    return [locate_root(owners, tenant, item) for item in roots]
+    slot_map = owners.slot_map
+    if slot_map.resize or slot_map.resized_slot_count:
+        fallback_roots = list_fallback_roots(slot_map, tenant, root)
+    else:
+        fallback_roots = derive_fallback_roots(slot_map, tenant, root, 1)
+    return [locate_root(owners, tenant, item) for item in (root, *fallback_roots)]
+
+
+def is_awaiting_slot_map(owners: Owners, tenant: str, root: str) -> bool:
+    """Return whether a new gateway has only the configuration's map, which has no resize."""
+    if owners.slot_map.version:
+        return False
+    locations = list_locations(owners, tenant, root)
+    links = (owners.cells.use_link(cell) for item in locations for cell in item.list_cells())
+    has_map = any(link.directory.has_current_map() for link in links)
+    return not (has_map or locations[0].is_lost_for(OUTAGE_TIMEOUT_S))
 
 
 def locate_root(owners: Owners, tenant: str, root: str) -> Location:

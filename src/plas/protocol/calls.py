@@ -176,8 +176,8 @@ class Submit(Request):
     A shard with an earlier version replies with a `Redirect`. One with a later version admits no
     call, so no call is admitted under a former root after a lookup there."""
     retry_count: int = 0
-    """Of an SDK's diverted retry. It starts a program despite `requires_program` if the shard has
-    rejected the previous attempt."""
+    """Of an SDK's diverted retry. The shard admits it, despite `requires_program`, exactly if it
+    has rejected the previous attempt."""
     parent_recovery_version: int | None = None
     """The `Call.recovery_version` that `parent` must have, if a response ID has named it."""
 

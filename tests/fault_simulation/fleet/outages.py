@@ -112,22 +112,30 @@ class TurnAgent(OutageAgent):
         if self.is_stock:
             self.history.kind = self._rng.choice(("session", "tool_calls"))
             self._uses_tools, self._generated_share = True, 1
+            self._client.draw_headers = self._record_attempt
+        self._retried_indexes = set()
 
     def check_program(self):
         """Return whether a later turn was diverted."""
         calls = [call for call in self.history.calls if call.program_id]
         is_diverted = False
-        for previous, call in pairwise(calls if self.is_stock else ()):
+        for index, (previous, call) in enumerate(pairwise(calls if self.is_stock else ()), 1):
             if "tool_calls" in previous.request.body["simulation"]:
                 # An attempt whose reply is lost can end the turn before its retry.
                 ends_turn = "tool_calls" not in call.request.body["simulation"]
-                can_have_ended = ends_turn and self.history.has_unknown_calls
+                can_have_ended = ends_turn and index in self._retried_indexes
                 assert can_have_ended or call.program_id == previous.program_id, (
                     f"P3: {self.history.name} has left its turn at {call.first_sent_at:.3f} s"
                 )
             else:
                 is_diverted |= find_bound_root(call.call_id) is not None
         return is_diverted
+
+    def _record_attempt(self):
+        calls = self.history.calls
+        if calls and "x-stainless-retry-count" in calls[-1].request.headers:
+            self._retried_indexes.add(len(calls) - 1)
+        return {}
 
     def _plan_call(self, index):
         call = super()._plan_call(index)

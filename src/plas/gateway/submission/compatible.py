@@ -21,7 +21,7 @@ from plas.gateway.compatible.programs import (
 from plas.gateway.compatible.requests import Api, CompletionRequest, Parent
 from plas.gateway.compatible.sender import CompletionSender
 from plas.gateway.context import Gateway
-from plas.gateway.fallback_roots import locate_root, wait_while
+from plas.gateway.fallback_roots import is_awaiting_slot_map, locate_root, wait_while
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import (
     PROXY_REQUEST_ID_HEADER,
@@ -97,6 +97,11 @@ class Submission(CompletionSender):
                 yield from self._look_up_other_roots(request, submit)
         elif self.has_generated_id and (submit.root_version or submit.requires_program):
             yield from self._probe_former_root(request, submit)
+        if self.has_generated_id and self.is_inferred and not self.gateway.owners.slot_map.version:
+            root = get_root(submit.program_id)
+            is_awaiting = partial(is_awaiting_slot_map, self.gateway.owners, self.tenant, root)
+            if is_awaiting():
+                yield partial(self.start_task, partial(wait_while, is_awaiting))
         if self._can_be_diverted(request, submit):
             probe = partial(self._probe, request)
             diversion = Diversion(self, request.call, submit, probe, self._add_whole_prompt)

@@ -37,6 +37,8 @@ REPEAT_WINDOW_S = 60.0
 """For this long after a shard's return, an unmarked request can repeat a diverted call."""
 MAX_FIRST_SEND_AGE_S = 2.0
 """A request that a proxy has had for longer can be a resend. HAProxy states whole seconds."""
+RETRY_COUNT_VERSION = 6
+"""The first fleet version whose shards all check `Submit.retry_count`."""
 
 
 def _has_arrived_in_outage(home: Location, arrived_at: float | None) -> bool:
@@ -104,18 +106,30 @@ class Diversion:
         if target and can_divert:
             if submit.base_key:  # The base of a new turn is in another program.
                 self._submit = yield from self._add_whole_prompt(self._restore())
-            diverted = self._divert(target)
             if not submit.is_retry:
-                return diverted
-            diverted.retry_count = parse_retry_count(sender.headers)
-            yield from self._probe(diverted, False)
+                return self._divert(target)
+            yield from self._divert_rejected_retry(target)
+        can_be_elsewhere = self._starts_program and len(available) < len(fallbacks)
+        if submit.is_retry and submit.is_session_alias and can_be_elsewhere:
+            # An active program of the session would admit the call before the search has ended.
+            yield from self._probe_calls(self._restore())
+            available = yield from self._wait_for_fallbacks(home, fallbacks)
+            yield from self._probe_fallbacks(available, alias=b"")
+            fallbacks = available
         if submit.alias or submit.is_retry:
             missed_id = yield from self._probe(self._restore(), False)
-            # A session whose first program has ended in its own shard has not begun elsewhere.
-            if missed_id == submit.program_id and not self._is_new:
+            # Once a session's first program has ended, only a retry is worth the wait.
+            if submit.is_retry or (missed_id == submit.program_id and not self._is_new):
                 available = yield from self._wait_for_fallbacks(home, fallbacks)
             yield from self._probe_fallbacks(available, submit.alias)
         return self._restore()
+
+    def _divert_rejected_retry(self, target: Location) -> Steps[None]:
+        """Deliver the call if `target` has rejected the previous attempt, or else return."""
+        retry_count = parse_retry_count(self._sender.headers)
+        fleet_version = self._sender.gateway.owners.slot_map.get_fleet_version()
+        if retry_count and fleet_version >= RETRY_COUNT_VERSION:
+            yield from self._probe(replace(self._divert(target), retry_count=retry_count), False)
 
     def _select_target(self, home: Location, fallbacks: list[Location]) -> Location | None:
         if self._sender.gateway.owners.slot_map.get_fleet_version() < FURTHER_ROOTS_VERSION:
@@ -182,11 +196,17 @@ class Diversion:
         self, fallbacks: list[Location], alias: bytes, requires_base: bool = False
     ) -> Steps[None]:
         for location in fallbacks:
-            probe = replace(self._divert(location), alias=alias)
-            if not alias:  # A resize looks for an alias only once for each absent program ID.
-                digest = self._sender.compute_call_digest()
-                probe.program_id = build_successor_id(location.root, digest[::-1])
-            yield from self._probe(probe, requires_base)
+            if alias:
+                yield from self._probe(replace(self._divert(location), alias=alias), requires_base)
+            else:
+                yield from self._probe_calls(self._divert(location))
+
+    def _probe_calls(self, submit: Submit) -> Steps[None]:
+        """Join a call under the root of `submit`, but continue no program."""
+        # A resize looks for an alias only once for each absent program ID.
+        digest = self._sender.compute_call_digest()
+        program_id = build_successor_id(get_root(submit.program_id), digest[::-1])
+        yield from self._probe(replace(submit, program_id=program_id, alias=b""), False)
 
     def _divert(self, location: Location) -> Submit:
         """The call's ID has the root, so that a resubmission with that ID finds it."""
