@@ -13,9 +13,11 @@
 call under the client's name and falling back on 404 was rejected: it uploads every prompt twice, and SGLang answers an
 unknown name with its base model.
 
-**What remains.** If a model has variants, the first calls under a new name wait up to 3 s for the lists of all servers. Its very
-first adapter has no such wait, which would delay the first call of every fleet. For 2 s, a server that lacks that adapter can
-therefore answer for its name, if a glob or a fleet that accepts every name admits it.
+**Other servers' adapters.** If a model has variants, a shard's first calls under a new name wait up to 3 s for the lists of all servers. Its very
+first adapter at first had no such wait, which would have delayed the first call of every fleet. For 2 s, a server that lacked that adapter
+could answer for its name. The wait now also applies if the model has several servers, of which one can load adapters. vLLM shows that by
+its LoRA gauge and SGLang by `enable_lora`, so a fleet without adapters does not wait. Generic servers cannot show it, and wait.
+A name that has already selected the base model keeps it until the listing arrives. tests/scheduler/test_first_variant.py has the tests.
 
 **Tests.** `test_server_that_restarts_with_another_model_gets_only_calls_of_that_one` (tests/scheduler/test_pools.py),
 `test_delayed_dispatch_does_not_run_on_a_server_that_has_another_model` (tests/engine/test_group.py), the last two of

@@ -21,6 +21,7 @@ from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.server_info import ServerSettings
 from tests.engine.mock_server import CONTEXT_TOKENS, run_mock_server
 
+CACHE_METRIC = 'vllm:cache_config_info{kv_cache_size_tokens="4096"} 1.0\n'
 STREAM = (
     b': comment\r\n\r\ndata:{"choices":[{"delta":{"content":"\xc3\xa9"}}]}\r\n\r\n'
     b'data: {"choices":[{"delta":{},"finish_reason":"stop"}]}\n\ndata: [DONE]\r\n\r\n'
@@ -135,6 +136,22 @@ def test_vllm_that_fails_requests_with_tools_is_enrolled(server, error, expected
     server.model["owned_by"], server.validation_error = "vllm-frontend-rs", error
     server.is_valid = lambda body: "tools" not in body
     assert list(run_discovery(server, kind="vllm").missing_capabilities) == expected
+
+
+@pytest.mark.parametrize(
+    ("owner", "path", "document", "expected"),
+    [
+        ("vllm", "/metrics", CACHE_METRIC, False),
+        ("vllm", "/metrics", CACHE_METRIC + "# TYPE vllm:lora_requests_info gauge\n", True),
+        ("vllm", "/metrics", "", True),
+        ("sglang", "/server_info", '{"enable_lora": null}', False),
+        ("sglang", "/server_info", '{"enable_lora": true}', True),
+        ("other", "/metrics", "", True),
+    ],
+)
+def test_server_can_add_variants_unless_it_shows_otherwise(server, owner, path, document, expected):
+    server.model["owned_by"], server.documents[path] = owner, document
+    assert run_discovery(server).can_add_variants == expected
 
 
 def test_sglang_is_recognized(server):

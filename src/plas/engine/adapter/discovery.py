@@ -96,6 +96,7 @@ class _SglangInfo(msgspec.Struct):
     schedule_low_priority_values_first: bool = False
     tool_call_parser: str | None = None
     reasoning_parser: str | None = None
+    enable_lora: bool | None = None
     max_host_loras: int | None = None
     max_loaded_loras: int | None = None
     """The former name of `max_host_loras`."""
@@ -172,6 +173,10 @@ async def discover_server(
     if info.kind == reported_kind != "generic":
         info.response_model = (await probe_chat_template(client, info)).model
         await _test_options(client, info)
+    if info.kind == "vllm":  # Several API servers omit a gauge until a request has set it.
+        metrics = await fetch_optional(client, "/metrics")
+        info.cache_tokens = parse_vllm_cache_tokens(metrics)
+        info.can_add_variants = not info.cache_tokens or b"vllm:lora_requests_info" in metrics
     update_variants(info, models := await fetch_models(client))
     if sum(item.parent is not None for item in models) >= (info.max_adapter_count or math.inf):
         add_evicted_variants(info, await _list_known_adapters(client, info))
@@ -295,7 +300,6 @@ async def fetch_document(
 
 async def _inspect_vllm(client: ServerClient, info: ServerInfo) -> None:
     info.priority_sign = 1
-    info.cache_tokens = parse_vllm_cache_tokens(await fetch_optional(client, "/metrics"))
     sources = await fetch_document(client, "/kv_event_sources", dict[str, KvEventSource])
     if sources and len(sources) > 1:  # `is_rank_selectable` has warned of these ranks.
         return
@@ -353,6 +357,7 @@ async def _inspect_sglang(client: ServerClient, info: ServerInfo) -> None:
     if document.tool_call_parser is None:
         warning = "returns tool calls as text; start it with --tool-call-parser NAME"
         info.record_missing_capability(TOOLS_CAPABILITY, warning)
+    info.can_add_variants = bool(document.enable_lora)
     info.max_adapter_count = document.max_host_loras or document.max_loaded_loras or math.inf
 
 
@@ -369,7 +374,7 @@ async def _list_known_adapters(client: ServerClient, info: ServerInfo) -> list[s
 
 async def _inspect_llama_cpp(client: ServerClient, info: ServerInfo) -> None:
     if properties := await fetch_document(client, "/props", _LlamaProperties):
-        info.max_num_seqs = properties.total_slots
+        info.max_num_seqs, info.can_add_variants = properties.total_slots, False
         if info.context_tokens:
             info.cache_tokens = properties.total_slots * info.context_tokens
         with contextlib.suppress(ServerError, msgspec.DecodeError, UnicodeError):

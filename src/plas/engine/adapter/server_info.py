@@ -34,6 +34,8 @@ class ServerInfo(msgspec.Struct, kw_only=True):
     """The name in the response to a test request, if there was one. It can be an alias."""
     variants: dict[str, str] = {}
     """For each further name that the server serves now, the `model` of a request for it."""
+    can_add_variants: bool = True
+    """False if the server is known to have been started without support for adapters."""
     evicted_variants: set[str] = set()
     """The values of `variants` that SGLang no longer lists, and reloads at their next request."""
     max_adapter_count: float | None = None
@@ -92,6 +94,7 @@ class ServerInfo(msgspec.Struct, kw_only=True):
             max_num_seqs=self.max_num_seqs or default_spec.max_num_seqs,
             model=self.model,
             variants=tuple(self.variants),
+            can_add_variants=self.can_add_variants,
             missing_capabilities=self.missing_capabilities,
             context_tokens=self.context_tokens,
             host_tier=None,

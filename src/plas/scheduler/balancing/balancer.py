@@ -178,6 +178,7 @@ class Balancer:
                 allocation.variants,
                 former_variants,
                 allocation.capabilities,
+                any(engine.can_add_variants for engine in engines),
             )
             for order in planner.plan_orders(allocation, slot_map, now) if engines else ():
                 self._orders[order.shard].append(order)

@@ -200,6 +200,9 @@ class PoolEngines:
                 own_lengths[name] = max(own_lengths.get(name, 0), tokens)
                 lengths[name] = max(lengths.get(name, 0), tokens)
         self._record_variant_contexts(lengths, now)
+        self.variants.can_be_added = max(len(self.usable), self.fleet.engine_count) > 1 and (
+            self.fleet.can_add_variants or any(item.spec.can_add_variants for item in self.usable)
+        )
         self.variants.update_listing(set(own_lengths), self.fleet.variants, now)
         own_tokens = self.find_max_context_tokens() if self.usable else 0
         fleet_tokens = self.fleet.context_tokens if self.fleet.has_servers else 0

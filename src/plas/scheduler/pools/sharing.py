@@ -124,6 +124,7 @@ class EngineSharing:
             spec.variants,
             spec.is_server and spec.context_tokens is None,
             tuple(spec.missing_capabilities),
+            spec.can_add_variants,
         )
 
     def _get_context_tokens(self, engine: EngineHandle) -> int:

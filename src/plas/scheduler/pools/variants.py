@@ -50,6 +50,8 @@ class PoolVariants:
         """Those whose engines had left under the previous owner."""
         self.engine_left_at = -math.inf
         """When the fleet last lost an engine, or the shard one that lists a variant."""
+        self.can_be_added = False
+        """Whether the model has several servers, of which one can load an adapter at any time."""
         self._first_use_times: dict[str, float] = {}
         """By each other name under which a call has reached the model."""
         self._created_at = self._updated_at = now
@@ -88,7 +90,8 @@ class PoolVariants:
         if len(self._first_use_times) > MAX_NAME_COUNT:
             del self._first_use_times[next(iter(self._first_use_times))]
         delay_s = LISTING_DELAY_S * self._time_scale
-        return bool(self) and self._created_at + delay_s <= used_at > now - delay_s
+        is_new = self._created_at + delay_s <= used_at > now - delay_s
+        return is_new and (self.can_be_added or bool(self))
 
     def add_name(self, name: str, now: float) -> None:
         """A host knows of `name`, which a listing can be about to show."""
