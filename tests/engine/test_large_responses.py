@@ -1,11 +1,13 @@
 """A host reads few large responses at once, decodes them in steps, and keeps them compressed."""
 
 import asyncio
+import errno
 import json
+import os
 import socket
 import struct
 import tracemalloc
-from contextlib import closing
+from contextlib import closing, suppress
 from unittest.mock import Mock
 
 import msgspec
@@ -14,9 +16,10 @@ import uvloop
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from plas.engine.adapter import token_collector
+from plas.engine.adapter import input_spool, token_collector
 from plas.engine.adapter.chunks import Choice, Chunk, Delta
 from plas.engine.adapter.client import ServerClient, ServerError
+from plas.engine.adapter.input_spool import InputSpool
 from plas.engine.adapter.token_collector import TokenCollector
 from plas.engine.host import response_gate
 from plas.engine.host.response_gate import (
@@ -216,3 +219,58 @@ def test_reset_of_a_waiting_response_ends_its_request():
     is_blocked = Mock(return_value=True)
     with pytest.raises(ServerError):
         uvloop.run(asyncio.wait_for(request_until_reset(), TIMEOUT_S))
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_waiting_response_survives_the_send_timeout_of_its_server(monkeypatch, is_stream):
+    monkeypatch.setattr(response_gate, "MAX_UNREAD_S", 0.0)
+    content, chunks, is_blocked = "x" * (15 << 20), [], Mock(return_value=True)
+    document = DOCUMENT.replace(CONTENT, content)
+
+    async def send_and_close(reader, writer):
+        await reader.readuntil(b"\r\n\r\n{}")
+        writer.transport.set_write_buffer_limits(0)
+        writer.write(build_response(f"data: {document}\n\n" if is_stream else document).encode())
+        with suppress(TimeoutError):
+            await asyncio.wait_for(writer.drain(), TIMEOUT_S / 2)
+        writer.transport.abort()
+        is_blocked.return_value = False
+
+    async def request_while_blocked():
+        async with await asyncio.start_server(send_and_close, "127.0.0.1", 0) as server:
+            client = ServerClient(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", None)
+            await request_completion(client, Permit(ResponseGate(is_blocked)), chunks.append)
+
+    uvloop.run(asyncio.wait_for(request_while_blocked(), TIMEOUT_S))
+    assert [chunk.choices[0].message.content == content for chunk in chunks] == [True]
+
+
+@settings(max_examples=40, derandomize=True, deadline=None)
+@given(st.binary(min_size=1, max_size=300), st.integers(0, 400), st.lists(st.booleans()))
+def test_spool_keeps_the_order_of_its_input_despite_pauses_and_a_full_disk(
+    data, disk_bytes, pauses
+):
+    received, write_at = bytearray(), os.pwrite
+
+    def write_until_full(descriptor, block, offset):
+        if offset >= disk_bytes:
+            raise OSError(errno.ENOSPC, "the disk is full")
+        return write_at(descriptor, block[: disk_bytes - offset], offset)
+
+    async def read_through_spool(source):
+        spool = InputSpool(source, asyncio.Semaphore())
+        task = asyncio.create_task(spool.run(lambda: received.extend(spool.recv(5))))
+        for is_paused in (True, *pauses, False):
+            spool.set_paused(is_paused)
+            await asyncio.sleep(0.001)
+        await task
+
+    sender, source = socket.socketpair()
+    with sender, source, pytest.MonkeyPatch.context() as patch:
+        patch.setattr(input_spool, "BLOCK_BYTES", 16)
+        patch.setattr(input_spool, "os", Mock(pwrite=write_until_full, pread=os.pread))
+        sender.sendall(data)
+        sender.shutdown(socket.SHUT_WR)
+        source.setblocking(False)
+        asyncio.run(read_through_spool(source))
+        assert received + source.recv(len(data)) == data

@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 
 import httptools
 
+from plas.engine.adapter.input_spool import InputSpool
 from plas.engine.adapter.runs import Run
 from plas.engine.adapter.tls import TlsChannel
 
@@ -79,6 +80,8 @@ class Connection:
         "_response",
         "_retry_after",
         "_socket",
+        "_spool",
+        "_spool_task",
         "_tls",
         "_unsent",
         "is_closed",
@@ -114,6 +117,10 @@ class Connection:
         self._connect_timer: asyncio.TimerHandle | None = None
         self._handle_body: BodyHandler | None = None
         self._response: asyncio.Future[ResponseHead] | None = None
+        self._spool: InputSpool | None = None
+        """While it is set, it alone reads the socket."""
+        self._spool_task: asyncio.Task[None] | None = None
+        """It stays set after its end: the server's keep-alive timeout has run during the pause."""
 
     def send_request(
         self, request: Sequence[Buffer], handle_body: BodyHandler, connect_deadline: float
@@ -145,14 +152,38 @@ class Connection:
         """The pause ends with the response at the latest."""
         if self._response is not None and not self._is_paused:
             self._is_paused = True
-            self._loop.remove_reader(self._socket.fileno())
+            if self._spool is None:
+                self._loop.remove_reader(self._socket.fileno())
+            else:
+                self._spool.set_paused(True)
+
+    def spool_input(self, write_slots: asyncio.Semaphore) -> None:
+        """Take the rest of a paused response from the server. See `InputSpool`."""
+        if self._is_paused and self._spool is None and not self.is_closed:
+            self._spool = InputSpool(self._socket, write_slots)
+            self._spool_task = self._loop.create_task(self._run_spool(self._spool))
+
+    async def _run_spool(self, spool: InputSpool) -> None:
+        try:
+            await spool.run(self.read)
+        except OSError as error:
+            self._fail(error)
+        self._spool = None
+        if not self.is_closed:
+            self._add_reader()
 
     def resume_reading(self) -> None:
         if self._is_paused and not self.is_closed:
             self._is_paused = False
-            # With a pending error, uvloop calls a reader only once, however much data is left.
-            self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
-            self._loop.add_reader(self._socket.fileno(), self.read)
+            if self._spool is None:
+                self._add_reader()
+            else:
+                self._spool.set_paused(False)
+
+    def _add_reader(self) -> None:
+        # With a pending error, uvloop calls a reader only once, however much data is left.
+        self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+        self._loop.add_reader(self._socket.fileno(), self.read)
 
     def read(self) -> None:
         """Handle what has arrived, if anything."""
@@ -164,7 +195,7 @@ class Connection:
         if self._is_paused:
             return b""
         try:
-            data = self._socket.recv(READ_BYTES)
+            data = (self._spool or self._socket).recv(READ_BYTES)
             if (tls := self._tls) is None or not data:
                 is_last = not data
             elif self._request:
@@ -204,7 +235,8 @@ class Connection:
             is_done = True
         if is_done or failure:
             self._end_response(None if is_done else failure)
-            if failure or self._unsent or not (self._is_complete and self._keeps_alive):
+            is_reusable = self._is_complete and self._keeps_alive and self._spool_task is None
+            if failure or self._unsent or not is_reusable:
                 self.close()
 
     def _fail(self, cause: OSError | None) -> None:
@@ -225,6 +257,8 @@ class Connection:
             return
         self.is_closed, self._response, self._handle_body = True, None, None
         self._cancel_connect_timer()
+        if self._spool is not None:
+            self._spool.close()
         if self._is_reading:
             self._loop.remove_reader(self._socket.fileno())
         if self._is_writing:

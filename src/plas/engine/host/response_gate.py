@@ -1,13 +1,14 @@
 """Lets a host read a few large responses at a time, and decode them between its other events.
 
-The others wait in their servers, under TCP's flow control. See journal/backpressure.md.
+The others wait in their servers, and after a short time in temporary files. See
+journal/backpressure.md.
 """
 
 import asyncio
+import math
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
-from itertools import chain
 from typing import Protocol
 
 MIN_LARGE_BYTES = 256 << 10
@@ -18,6 +19,9 @@ SLICE_S = 0.005
 CHECK_INTERVAL_S = 0.25
 MIN_BYTES_PER_CHECK = 128 << 10
 """A slower response queues again, so that a stalled server does not block the others."""
+MAX_UNREAD_S = 2.0
+"""A response that has waited for longer is spooled, before its server or a proxy discards it."""
+MAX_SPOOL_WRITE_COUNT = 4
 
 _QueueKey = tuple[int, str]
 """A server's index and a tenant."""
@@ -27,6 +31,8 @@ class Reader(Protocol):
     def pause_reading(self) -> None: ...
 
     def resume_reading(self) -> None: ...
+
+    def spool_input(self, write_slots: asyncio.Semaphore) -> None: ...
 
 
 class ResponseGate:
@@ -40,11 +46,13 @@ class ResponseGate:
         self._started: set[Permit] = set()
         """Those that are or were open."""
         self._timer: asyncio.TimerHandle | None = None
+        self._write_slots = asyncio.Semaphore(MAX_SPOOL_WRITE_COUNT)
         self.step_lock = asyncio.Lock()
 
     def request_permit(self, permit: "Permit", reader: Reader) -> None:
         if permit not in self._open:
             reader.pause_reading()
+            permit.paused_at = min(permit.paused_at, asyncio.get_running_loop().time())
             queue = self._waiting.setdefault(permit.queue_key, OrderedDict())
             queue[permit] = reader
             if permit in self._started:
@@ -94,9 +102,12 @@ class ResponseGate:
         return None
 
     def _check_rates(self) -> None:
-        self._timer = None
-        for permit in chain.from_iterable(self._waiting.values()):
-            permit.on_wait()
+        self._timer, now = None, asyncio.get_running_loop().time()
+        for queue in self._waiting.values():
+            for permit, reader in queue.items():
+                permit.on_wait()
+                if now - permit.paused_at >= MAX_UNREAD_S:
+                    reader.spool_input(self._write_slots)
         self._open = {
             permit: permit.received_bytes
             for permit, checked_bytes in self._open.items()
@@ -115,6 +126,8 @@ class Permit:
         self.server_index, self.attempt_id, self.tenant = server_index, attempt_id, tenant
         self.queue_key = server_index, tenant
         self.received_bytes = 0
+        self.paused_at = math.inf
+        """When the current document or event first had to wait."""
         self.is_complete = False
         self.on_wait: Callable[[], None] = lambda: None
         """The gate calls this every `CHECK_INTERVAL_S` while it does not read the response."""
@@ -124,6 +137,7 @@ class Permit:
         if received_bytes >= MIN_LARGE_BYTES:
             self._gate.request_permit(self, reader)
         elif self.received_bytes >= MIN_LARGE_BYTES:
+            self.paused_at = math.inf
             self.close()
         self.received_bytes = received_bytes
 
