@@ -1,12 +1,13 @@
 """Large results wait for their clients within a budget, and delay no other request."""
 
 import json
+from unittest.mock import Mock
 
 import pytest
 import zstandard
 
 from plas.gateway import large_results
-from plas.gateway.http import connection
+from plas.gateway.http import connection, output_queue, server
 from plas.protocol import calls
 from plas.protocol.engines import LOGPROBS_CHANNEL
 from plas.runtime.config import GatewaySettings
@@ -131,7 +132,22 @@ def test_client_that_leaves_frees_its_held_result(scripted):
     assert read_content(first_request) == TEXT
 
 
-def test_client_that_reads_nothing_is_closed_for_the_waiting_ones(scripted, monkeypatch):
+def test_response_of_a_stalled_client_makes_room_for_the_waiting_ones(scripted, monkeypatch):
+    (stalled_request, _), (request, _) = start_calls(scripted, 2)
+    monkeypatch.setattr(connection, "CONGESTED_TIMEOUT_S", 1)
+    assert read_content(request) == TEXT
+    assert read_content(stalled_request) == TEXT
+    assert scripted.gateway.server.spooled_bytes == 0
+
+
+@pytest.mark.parametrize("is_disk_full", [False, True])
+def test_client_that_reads_nothing_is_closed_for_the_waiting_ones(
+    scripted, monkeypatch, is_disk_full
+):
+    if is_disk_full:
+        monkeypatch.setattr(output_queue, "_write_file", Mock(side_effect=OSError("no space")))
+    else:
+        monkeypatch.setattr(server, "MAX_SPOOLED_RATIO", 0)
     (stalled_request, _), (request, _) = start_calls(scripted, 2)
     monkeypatch.setattr(connection, "CONGESTED_TIMEOUT_S", 1)
     assert read_content(request) == TEXT

@@ -338,3 +338,15 @@ def test_queued_connections_are_accepted_in_a_few_iterations_of_the_loop(server)
     for client in clients:
         client.sendall(build_request(b"/echo", b"<body>"))
         assert read_until_closed(client).endswith(b"<body>")
+
+
+def test_stalled_response_waits_for_the_timeout_that_its_client_states(start_server):
+    server = start_server(transfer_timeout_s=1)
+    client, other_client = server.connect(), server.connect()
+    headers = b"X-Stainless-Read-Timeout: 600\r\nConnection: close\r\n"
+    client.sendall(b"GET /large HTTP/1.1\r\n%b\r\n" % headers)
+    wait_until(lambda: server.server.unsent_bytes)
+    other_client.sendall(b"GET /large HTTP/1.1\r\n\r\n")
+    wait_until(lambda: server.server.response_counts["/large", 200] == 2)
+    wait_until(lambda: server.server.connection_count < 2)
+    assert read_until_closed(client).endswith(bytes(32 << 20))

@@ -36,6 +36,8 @@ MAX_SLOW_SHARE = 0.75
 """Above `CONGESTED_SHARE` of `gateway.unsent_bytes`, a result waits until its tenant's previous one
 is read, but at most `MAX_BLOCKED_S`. Beyond this share, and beyond the limit, only one is rendered
 per `MAX_FULL_S`, because the limit closes clients that are reading."""
+IDLE_SHARE = 0.1
+"""Up to this share, a result is rendered even if it does not fit."""
 
 ResultReply = CallState | Results
 
@@ -177,9 +179,9 @@ class LargeResults:
 
     def _try_take_turn(self, backlog: _Backlog, reply: ResultReply) -> bool:
         """Return whether `reply` is rendered now."""
-        if self.compute_unsent_share(0) <= CONGESTED_SHARE:
-            return True
         share, now = self.compute_unsent_share(_measure_response(reply)), time.monotonic()
+        if self.compute_unsent_share(0) <= (CONGESTED_SHARE if share <= 1.0 else IDLE_SHARE):
+            return True
         is_behind = backlog.is_client_behind()
         if share <= (MAX_SLOW_SHARE if is_behind else 1.0):
             return not is_behind or now - backlog.rendered_at >= MAX_BLOCKED_S

@@ -1,14 +1,17 @@
 """HTTP/1.1 on one socket: the order of responses, backpressure and timeouts."""
 
 import asyncio
+import logging
 import select
 import socket
 import struct
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING, cast
 
 from plas.gateway.http.exchange import HttpError
+from plas.gateway.http.output_queue import OutputQueue
 from plas.gateway.http.request_parser import RequestParser
 from plas.gateway.http.socket_exchange import STATUS_LINES, SocketExchange
 
@@ -28,10 +31,14 @@ LARGE_READ_BYTES = 128 * 1024
 would otherwise handle megabytes of requests before it sends one of them or reads any reply."""
 CONGESTED_BYTES = 1 << 20
 CONGESTED_TIMEOUT_S = 5
-"""A client that reads none of this much output is closed this early if other responses wait."""
+"""If a client reads none of this much output for so long while memory is short, it is spooled."""
+MAX_STALL_S = 600.0
+"""A client that states a timeout, as the vendors' SDKs do, can stall a response for up to this
+long. They read no socket while they parse another large response."""
 TLS_CLOSE_INTERVAL_S = 1.0
-TLS_WRITE_BYTES = 128 * 1024
-"""A TLS transport passes whole writes to its TCP transport, whose buffer it does not count."""
+WRITE_BYTES = 128 * 1024
+"""A transport gets at most this much at once. Its buffer cannot be spooled, and under TLS it passes
+whole writes to a TCP transport, whose buffer it does not count."""
 
 _TCP_INFO = struct.Struct("24xI92xQ16xI")
 """`tcpi_unacked`, `tcpi_bytes_acked` and `tcpi_notsent_bytes` of Linux's `struct tcp_info`."""
@@ -39,6 +46,8 @@ _LAST_DATA_SENT = struct.Struct("44xI")
 """Its milliseconds since the last output, or else since the connection was established."""
 _LAST_DATA_RECEIVED = struct.Struct("52xI")
 """Its milliseconds since the kernel has received the last input."""
+
+logger = logging.getLogger(__name__)
 
 
 class HttpConnection(asyncio.Protocol):
@@ -63,8 +72,12 @@ class HttpConnection(asyncio.Protocol):
         self._is_processing_input = False
         self._is_reading = True
         self._is_blocked = False
-        self._tls_output = bytearray()
+        self._output = OutputQueue()
         """Not yet passed to the transport. It is empty unless `_is_blocked`."""
+        self._on_output_loss: Callable[[], None] | None = None
+        self._needs_eof = False
+        self._client_timeout_s = 0.0
+        """That of the request whose response has last blocked the connection."""
         self._deadline_tick = server.tick + server.limits.idle_timeout_s
         self._reuse_deadline = time.monotonic() + REUSE_TIMEOUT_S
         self._write_progress_tick = 0
@@ -85,7 +98,11 @@ class HttpConnection(asyncio.Protocol):
             self._socket.detach()
         self.server.connections.discard(self)
         self.server.release_unsent_bytes(self)
-        self._tls_output.clear()
+        self.server.spooled_bytes -= self._output.spooled_bytes
+        self._output.clear()
+        on_output_loss, self._on_output_loss = self._on_output_loss, None
+        if on_output_loss is not None:
+            on_output_loss()
         self._stop_parsing()
         self._abandon_exchange()
         if self._upgraded_protocol is not None:
@@ -95,13 +112,15 @@ class HttpConnection(asyncio.Protocol):
     def pause_writing(self) -> None:
         self._is_blocked = True
         self._write_progress_tick = self.server.tick
+        if self._exchange is not None:
+            self._client_timeout_s = min(self._exchange.get_client_timeout_s(), MAX_STALL_S)
         self._update_reading()
         self._record_unsent_bytes()
 
     def resume_writing(self) -> None:
         self._is_blocked = False
         self.server.release_unsent_bytes(self)
-        self._write_tls_output()
+        self._write_output()
         asyncio.get_running_loop().call_soon(self._process_input)
 
     def data_received(self, data: bytes) -> None:
@@ -144,16 +163,18 @@ class HttpConnection(asyncio.Protocol):
     def write(self, data: bytes) -> None:
         if (transport := self._transport).is_closing():
             return
-        if not self._is_blocked and len(data) <= TLS_WRITE_BYTES:
+        if not self._is_blocked and len(data) <= WRITE_BYTES:
             transport.write(data)  # If this blocks the connection, `pause_writing` follows.
             return
-        if self._tls_output or (len(data) > TLS_WRITE_BYTES and self.has_tls()):
-            self._tls_output += data
-            self._write_tls_output()
-        else:
-            transport.write(data)
+        self._output.append(data)
+        self._write_output()
         if self._is_blocked:
             self._record_unsent_bytes()
+
+    def watch_output_loss(self, on_output_loss: Callable[[], None]) -> None:
+        """Call `on_output_loss` if the end of the output so far certainly reaches no client."""
+        if self._output.size_bytes:
+            self._on_output_loss = on_output_loss
 
     def send_continue(self) -> None:
         if self._exchange is None and not self.queued_exchanges:
@@ -186,10 +207,12 @@ class HttpConnection(asyncio.Protocol):
             if (acknowledged_bytes := self._read_tcp_info()[1]) != self._acknowledged_bytes:
                 self._acknowledged_bytes = acknowledged_bytes
                 self._write_progress_tick = tick
-            elif tick > self._write_progress_tick + limits.transfer_timeout_s:
+            elif tick > self._write_progress_tick + max(
+                limits.transfer_timeout_s, self._client_timeout_s
+            ):
                 self.abort()
             elif tick > self._write_progress_tick + CONGESTED_TIMEOUT_S and self.is_congested():
-                self.reset()
+                self._spool_output()
         elif is_overdue:
             if self._parser is not None and self._parser.received_bytes:
                 message = f"the request has stalled for {limits.transfer_timeout_s} s"
@@ -200,7 +223,7 @@ class HttpConnection(asyncio.Protocol):
 
     def close_if_idle(self) -> None:
         """Close the connection unless a request is expected, open or being answered."""
-        has_output = self.has_unsent_output() or self._tls_output
+        has_output = self.has_unsent_output() or self._output.size_bytes
         if not (self.expects_request() or self.has_open_request() or has_output):
             self._transport.close()
 
@@ -227,7 +250,9 @@ class HttpConnection(asyncio.Protocol):
         return not self.server.has_output_capacity() and self.count_unsent_bytes() > CONGESTED_BYTES
 
     def count_unsent_bytes(self) -> int:
-        return self._transport.get_write_buffer_size() + len(self._tls_output)
+        """Return the size of the unsent output that is in memory."""
+        output = self._output
+        return self._transport.get_write_buffer_size() + output.size_bytes - output.spooled_bytes
 
     def is_closed_by_client(self) -> bool:
         """This is true even before the transport has read up to the end of the input."""
@@ -262,11 +287,37 @@ class HttpConnection(asyncio.Protocol):
             exchange.connection = None
             self.server.abandon_exchange(exchange)
 
-    def _write_tls_output(self) -> None:
-        while self._tls_output and not (self._is_blocked or self._transport.is_closing()):
-            data = self._tls_output[:TLS_WRITE_BYTES]
-            del self._tls_output[:TLS_WRITE_BYTES]
-            self._transport.write(data)
+    def _write_output(self) -> None:
+        output, transport = self._output, self._transport
+        self.server.spooled_bytes -= output.spooled_bytes
+        try:
+            while output.size_bytes and not (self._is_blocked or transport.is_closing()):
+                transport.write(output.take_block(WRITE_BYTES))
+        except OSError as error:
+            logger.warning("cannot read a response from its temporary file: %s", error)
+            self.reset()
+        self.server.spooled_bytes += output.spooled_bytes
+        if not output.size_bytes:
+            self._on_output_loss = None
+            if self._needs_eof and not transport.is_closing():
+                self._needs_eof = False
+                transport.write_eof()
+
+    def _spool_output(self) -> None:
+        """A client of an upgraded connection resends its requests, so that one is closed."""
+        if self._upgraded_protocol is None and self.server.can_spool_output():
+            self._output.start_spooling(self._end_spooling)
+        else:
+            self._end_spooling(None)
+
+    def _end_spooling(self, spooled_bytes: int | None) -> None:
+        if spooled_bytes is None:
+            logger.warning("closing a connection: its unread response takes memory from others")
+            self.reset()
+            return
+        self.server.spooled_bytes += spooled_bytes
+        if spooled_bytes and self.server.is_blocked(self):
+            self._record_unsent_bytes()
 
     def _record_unsent_bytes(self) -> None:
         self.server.record_unsent_bytes(self, self.count_unsent_bytes())
@@ -355,7 +406,8 @@ class HttpConnection(asyncio.Protocol):
             return
         self.set_reset_on_close(False)
         if self._transport.can_write_eof():
-            self._transport.write_eof()
+            self._needs_eof = True
+            self._write_output()
         else:
             asyncio.get_running_loop().call_later(TLS_CLOSE_INTERVAL_S, self._close_tls)
 

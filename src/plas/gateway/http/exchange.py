@@ -161,6 +161,10 @@ class Exchange(ABC):
         """Return a check for unread output on its connection, which also works after its end."""
         return bool
 
+    def get_loss_watcher(self) -> Callable[[Callable[[], None]], None] | None:
+        """Return the `watch_output_loss` of its connection, which also works after its end."""
+        return None
+
     def check_stream_support(self) -> None:  # noqa: B027
         """Raise `HttpError` if the client could take a broken stream for a complete one."""
 

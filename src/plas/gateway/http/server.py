@@ -22,6 +22,8 @@ CLIENT_CLOSED_STATUS = 499
 """As in nginx, the logged status of a request whose client left before the response ended."""
 CONGESTED_SHARE = 0.5
 """Above this share of `HttpLimits.unsent_bytes`, large responses wait for slow clients."""
+MAX_SPOOLED_RATIO = 16
+"""Temporary files take the output of stalled clients, up to this multiple of `unsent_bytes`."""
 
 logger = logging.getLogger(__name__)
 
@@ -71,6 +73,7 @@ class HttpServer:
         self.upload_bytes: Counter[str] = Counter()
         """The part of `buffered_bytes` that each tenant's bodies and frames take."""
         self.unsent_bytes = 0
+        self.spooled_bytes = 0
         self.event_count = 0
         """Counts accepted connections and reads."""
         self.is_draining = False
@@ -118,6 +121,9 @@ class HttpServer:
 
     def has_output_capacity(self) -> bool:
         return self.compute_unsent_share() <= CONGESTED_SHARE
+
+    def can_spool_output(self) -> bool:
+        return self.spooled_bytes < MAX_SPOOLED_RATIO * self.limits.unsent_bytes
 
     def compute_unsent_share(self, added_bytes: int = 0) -> float:
         return (self.unsent_bytes + added_bytes) / self.limits.unsent_bytes

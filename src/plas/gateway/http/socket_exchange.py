@@ -78,6 +78,9 @@ class SocketExchange(Exchange):
         connection = self.connection
         return bool if connection is None else partial(connection.server.is_blocked, connection)
 
+    def get_loss_watcher(self) -> Callable[[Callable[[], None]], None] | None:
+        return None if self.connection is None else self.connection.watch_output_loss
+
     def check_stream_support(self) -> None:
         """An HTTP/1.0 stream ends with its connection. Under TLS, nginx takes a reset for that."""
         if not self.is_chunked and self.connection is not None and self.connection.has_tls():
