@@ -11,6 +11,7 @@ from plas.gateway.http import connection, output_queue, server
 from plas.protocol import calls
 from plas.protocol.engines import LOGPROBS_CHANNEL
 from plas.runtime.config import GatewaySettings
+from tests.gateway.test_former_roots import finalize_upgrade
 from tests.http.background import wait_until
 
 PATH = "/v1/chat/completions"
@@ -23,6 +24,7 @@ TEXT = "x" * (12 << 20)
 def scripted(start_scripted, monkeypatch):
     monkeypatch.setattr(large_results, "MAX_BLOCKED_S", 1000.0)
     monkeypatch.setattr(large_results, "MAX_FULL_S", 1000.0)
+    monkeypatch.setattr(large_results, "RETURN_DELAY_S", 1000.0)
     monkeypatch.setattr(connection, "CONGESTED_TIMEOUT_S", 1000)
     return start_scripted(gateway=GatewaySettings(unsent_bytes=len(TEXT) + 4096))
 
@@ -115,11 +117,10 @@ def test_medium_result_passes_the_larger_ones_of_its_tenant(scripted):
 def test_repeat_does_not_time_out_while_its_shard_sends_large_results(start_scripted):
     scripted = start_scripted(gateway=GatewaySettings(outcome_timeout_s=1000.0))
     request, submit = scripted.send("POST", PATH, BODY), scripted.owner.receive(calls.Submit)
-    owners = scripted.gateway.owners
-    [operation] = owners.cells.iterate_operations()
+    [operation] = scripted.gateway.owners.cells.iterate_operations()
     [(other_request, _)] = start_calls(scripted, 1)
     operation.unconfirmed_since -= 2000.0
-    scripted.loop.call(owners._check_deadlines, operation)
+    scripted.loop.call(scripted.gateway.owners._check_deadlines, operation)
     scripted.owner.send_call(submit, text=TEXT)
     assert read_content(other_request) == read_content(request) == TEXT
 
@@ -191,3 +192,48 @@ def test_last_events_of_a_response_repeat_its_large_log_probabilities(scripted):
     [item] = completed["response"]["output"]
     for part in (text_done, part_done["part"], *item_done["item"]["content"], *item["content"]):
         assert part["logprobs"] == entries
+
+
+@pytest.mark.parametrize("limit_name", ["RETURN_DELAY_S", "MAX_HELD_BYTES"])
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_waiting_result_without_an_id_is_returned_until_its_turn(
+    scripted, monkeypatch, limit_name, fails_over
+):
+    finalize_upgrade(scripted, initial_fleet_version=6)
+    [(slow_request, _)] = start_calls(scripted, 1)
+    monkeypatch.setattr(large_results, limit_name, 0)
+    [(request, submit)] = start_calls(scripted, 1)
+    report = scripted.owner.receive(calls.AbandonCall)
+    assert (report.request_id, report.is_waiting) == (submit.request_id, True)
+    assert not scripted.owner.has_request()
+    monkeypatch.setattr(large_results, "RETURN_DELAY_S", 1000.0)
+    monkeypatch.setattr(large_results, "MAX_HELD_BYTES", 2 * len(TEXT))
+    if fails_over:
+        scripted.fail_over()
+    else:
+        assert read_content(slow_request) == TEXT
+    owner = scripted.standby if fails_over else scripted.owner
+    resend = owner.receive(calls.GetCall)
+    assert (resend.call_id, resend.claimant) == (submit.call_id, submit.call_id)
+    reply_count = scripted.gateway.owners.reply_count
+    owner.send_call(resend, text=TEXT)
+    if fails_over:
+        wait_until(lambda: scripted.gateway.owners.reply_count > reply_count)
+        assert read_content(slow_request) == TEXT
+    assert read_content(request) == TEXT
+    wait_until(lambda: not scripted.gateway.owners.large_results.entries)
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_owner_learns_of_a_response_that_was_cut(scripted, is_cut):
+    [(request, submit)] = start_calls(scripted, 1)
+    if not is_cut:
+        assert read_content(request) == TEXT
+    connection_count = scripted.gateway.server.connection_count
+    request.close()
+    wait_until(lambda: scripted.gateway.server.connection_count < connection_count)
+    if is_cut:
+        report = scripted.owner.receive(calls.AbandonCall)
+        assert (report.request_id, report.is_waiting) == (submit.request_id, False)
+    scripted.send("POST", PATH, BODY)
+    scripted.owner.receive(calls.Submit)

@@ -1,10 +1,12 @@
 """Resends and retries of a call without a client's ID."""
 
 import threading
+from unittest.mock import Mock
 
 import httpx
 import pytest
 
+from plas.gateway.abandonments import RecentAbandonments
 from plas.protocol import calls
 from tests.http.background import wait_until
 
@@ -74,3 +76,11 @@ def test_next_owner_learns_of_a_request_that_ended_without_its_result(scripted, 
     report = scripted.standby.receive(calls.AbandonCall)
     assert (report.program_id, report.retry_key) == (submit.program_id, submit.retry_key)
     assert report.call_id == report.claimant == submit.call_id
+
+
+def test_report_outlasts_an_owner_that_fails_just_after_a_long_outage():
+    abandonments, first_owner, second_owner = RecentAbandonments(), Mock(), Mock()
+    abandonments.add(report := calls.AbandonCall(1, 0, "t", "p", "c", "c", b"body"), 0.0)
+    for connection, now in ((None, 1.0), (first_owner, 30.0), (None, 31.0), (second_owner, 32.0)):
+        abandonments.handle_owner_change(connection, now)
+    second_owner.send.assert_called_once_with(report)

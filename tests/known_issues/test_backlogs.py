@@ -1,20 +1,7 @@
 """Open bugs of a scheduler with a backlog."""
 
-from plas.protocol.engines import Dispatch
 from plas.scheduler.log import writer
 from tests.known_issues.marks import check_promise, parametrize_trigger
-from tests.scheduler.test_retries import submit
-
-
-@parametrize_trigger("is_overtaken", "the first request looks like another client's")
-def test_call_runs_once_if_its_retry_overtakes_it(harness, is_overtaken):
-    if is_overtaken:
-        submit(harness, "retry", is_retry=True)
-    harness.unsubscribe(submit(harness, "first"))
-    if not is_overtaken:
-        submit(harness, "retry", is_retry=True)
-    with check_promise():
-        assert len(harness.host.take_commands(Dispatch)) == 1
 
 
 @parametrize_trigger("open_count", "a commit visits each open call of a changed program", 1, 64)

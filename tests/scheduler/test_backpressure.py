@@ -1,6 +1,7 @@
 """A gateway that does not read delays its own large replies, and cannot grow the scheduler."""
 
 import asyncio
+import itertools
 from contextlib import asynccontextmanager, closing
 from unittest.mock import Mock
 
@@ -11,9 +12,11 @@ from plas.protocol import calls, rpc
 from plas.protocol.moves import Redirect
 from plas.protocol.wire import FromScheduler, ToScheduler
 from plas.runtime.security import build_credentials
-from plas.scheduler.server import output
+from plas.scheduler.server import output, peers
 from plas.scheduler.server.driver import SchedulerServer
+from plas.scheduler.shard import Ready
 from tests.scheduler.shard_harness import GATEWAY_PEER
+from tests.scheduler.test_retries import submit
 from tests.scheduler.test_server import InterruptedStore, build_config
 
 LARGE_TEXT = "x" * (1 << 20)
@@ -24,9 +27,9 @@ def congested_peers(harness):
     for call_id, text in (("large", LARGE_TEXT), ("small", "x")):
         harness.submit(call_id)
         harness.host.complete_next(text=text)
-    peers = {GATEWAY_PEER}
-    harness.shard.waiters.large_reads.is_congested = peers.__contains__
-    return peers
+    peer_ids = {GATEWAY_PEER}
+    harness.shard.waiters.large_reads.is_congested = peer_ids.__contains__
+    return peer_ids
 
 
 def test_only_large_results_wait_for_a_congested_gateway(harness, congested_peers):
@@ -148,3 +151,34 @@ def test_new_results_and_previews_cannot_grow_a_backlog_beyond_its_limits(harnes
             return sorted(ended_ids)
 
     assert asyncio.run(send_messages()) == request_ids
+
+
+@pytest.mark.parametrize("is_redirected", [False, True])
+def test_result_that_has_not_left_its_scheduler_is_kept_for_a_retry(
+    harness, monkeypatch, is_redirected
+):
+    monkeypatch.setattr(output, "MAX_RESULT_BACKLOG_BYTES", (1 if is_redirected else 64) << 20)
+    first = submit(harness, "first")
+    harness.host.complete_next(text=LARGE_TEXT)
+    harness.advance(5, harness.host)
+    shard, result = harness.shard, first[-1]
+    monkeypatch.setattr(peers, "count", lambda *_: itertools.count(GATEWAY_PEER))
+
+    async def send_behind_backlog():
+        server = SchedulerServer(
+            build_config(), "scheduler", InterruptedStore(harness.database), create_policy
+        )
+        async with connect_paused_gateway(Mock(), server.accept_connection) as (_, connection, _):
+            server.shards[0] = shard
+            connection.send(calls.TextDelta(0, 0, LARGE_TEXT * 32))
+            connection.flush()
+            with pytest.MonkeyPatch.context() as patch:
+                patch.setattr(shard, "take_ready", lambda *_: Ready(None, [(GATEWAY_PEER, result)]))
+                server._send_output(shard)
+            if not is_redirected:
+                connection._on_close = server.forget_connection
+                connection.close()
+                await connection.closed
+
+    asyncio.run(send_behind_backlog())
+    assert submit(harness, "retry", is_retry=True)[0].call.call_id == "first"

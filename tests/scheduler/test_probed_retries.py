@@ -6,7 +6,9 @@ import pytest
 
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch, Progress
+from plas.protocol.message_sizes import MIN_BULK_BYTES
 from plas.protocol.moves import Redirect
+from plas.scheduler.state.deliveries import LARGE_RESULT_TICKS
 from tests.scheduler import shard_harness
 from tests.scheduler.test_retries import submit
 from tests.scheduler.test_undelivered_results import get_call_id, resend
@@ -100,6 +102,20 @@ def test_retry_takes_no_stream_that_its_gateway_has_started(harness, gateways, h
     assert (type(first[-1]) is Redirect) != has_answered
 
 
+def test_retry_waits_for_the_close_of_a_started_stream(harness, gateways):
+    gateways.select_peer(FIRST_PEER)
+    first = harness.submit("first", retry_key=b"body", is_inferred=True, wait=calls.Wait.STREAM)
+    [dispatch] = harness.host.take_commands(Dispatch)
+    harness.host.report(Progress(0, dispatch.attempt_id, 10, 10, 1, 0, "seen"))
+    gateways.advance(1)
+    gateways.answer_probes(FIRST_PEER)
+    gateways.advance(1)
+    retry = gateways.submit(SECOND_PEER, "retry", is_retry=True)
+    gateways.unsubscribe(FIRST_PEER, first)
+    gateways.answer_probes(FIRST_PEER)
+    assert get_call_id(retry[0]) == "first"
+
+
 @pytest.mark.parametrize("has_answered", [False, True])
 def test_result_leaves_only_for_a_gateway_that_has_answered(harness, gateways, has_answered):
     first = gateways.submit(FIRST_PEER, "first")
@@ -144,3 +160,70 @@ def test_each_client_gets_its_own_sample_from_one_run(harness, gateways, seed):
     call_ids = sorted(replies[-1].call.call_id for replies in requests)
     assert call_ids == [f"c{index}" for index in range(client_count)]
     assert not harness.host.take_commands(Dispatch)
+
+
+@pytest.mark.parametrize("has_left", [False, True])
+@pytest.mark.parametrize("tick_count", [0, 10])
+def test_request_that_a_retry_has_overtaken_runs_only_if_its_client_waits(
+    harness, gateways, has_left, tick_count
+):
+    gateways.submit(SECOND_PEER, "retry", is_retry=True)
+    first = gateways.submit(FIRST_PEER, "first")
+    gateways.advance(tick_count)
+    if has_left:
+        gateways.unsubscribe(FIRST_PEER, first)
+    gateways.answer_probes(FIRST_PEER)
+    assert list(map(get_call_id, first)) == ["first"] * (not has_left)
+    assert len(harness.host.take_commands(Dispatch)) == 2 - has_left
+
+
+def send_large_result(harness, gateways, tick_count=20):
+    """Return the replies of a request whose result has left `tick_count` ticks ago."""
+    replies = gateways.submit(FIRST_PEER, "first", ends_program=True)
+    harness.host.complete_next(text="x" * MIN_BULK_BYTES)
+    gateways.answer_probes(FIRST_PEER)
+    gateways.advance(tick_count)
+    assert type(replies[-1]) is calls.CallState
+    return replies
+
+
+def report_result(harness, replies, is_waiting):
+    route = replies[0].request_id, 0, "t", "program-first"
+    report = calls.AbandonCall(*route, "first", "first", b"body", is_waiting)
+    harness.shard.handle_request(FIRST_PEER, report, harness.now)
+    harness.commit()
+
+
+@pytest.mark.parametrize("event", ["exit", "pause", "unsubscription", "answer"])
+def test_retry_joins_a_returned_result_unless_its_request_still_waits(harness, gateways, event):
+    report_result(harness, first := send_large_result(harness, gateways), is_waiting=True)
+    gateways.advance(2 * LARGE_RESULT_TICKS)
+    if event == "exit":
+        harness.shard.handle_disconnect(FIRST_PEER)
+    elif event == "unsubscription":
+        gateways.unsubscribe(FIRST_PEER, first)
+    retry = gateways.submit(SECOND_PEER, "retry", is_retry=True)
+    if event == "answer":
+        gateways.answer_probes(FIRST_PEER)
+    gateways.advance(8)
+    assert get_call_id(retry[0]) == ("retry" if event == "answer" else "first")
+
+
+@pytest.mark.parametrize("is_report_late", [False, True])
+def test_no_retry_joins_a_returned_result_that_was_fetched_again(harness, gateways, is_report_late):
+    first = send_large_result(harness, gateways)
+    if not is_report_late:
+        report_result(harness, first, is_waiting=True)
+    assert get_call_id(resend(harness, "first")[0]) == "first"
+    report_result(harness, first, is_waiting=True)
+    harness.shard.handle_disconnect(FIRST_PEER)
+    assert get_call_id(gateways.submit(SECOND_PEER, "retry", is_retry=True)[0]) == "retry"
+    gateways.advance(LARGE_RESULT_TICKS)
+    assert not harness.shard._abandoned.deliveries.by_request
+
+
+@pytest.mark.parametrize("tick_count", [0, 20, 2 * LARGE_RESULT_TICKS])
+def test_only_a_marked_retry_joins_a_result_whose_response_was_cut(harness, gateways, tick_count):
+    report_result(harness, send_large_result(harness, gateways, tick_count), is_waiting=False)
+    assert get_call_id(gateways.submit(FIRST_PEER, "other")[0]) == "other"
+    assert get_call_id(gateways.submit(FIRST_PEER, "retry", is_retry=True)[0]) == "first"

@@ -1,13 +1,20 @@
 """The timeouts of calls without an ID, and the order of a request and its unsubscription."""
 
+import asyncio
+from unittest.mock import Mock
+
 import pytest
 
+from plas.deploy.policies import create_policy
 from plas.protocol import calls
 from plas.protocol.engines import Abort
 from plas.protocol.routing import SUCCESSOR_SEPARATOR
+from plas.protocol.wire import Ping
+from plas.scheduler.server.driver import SchedulerServer
 from plas.scheduler.state.abandoned import RETRY_WINDOW_S, Abandonment
 from tests.scheduler.shard_harness import GATEWAY_PEER
 from tests.scheduler.test_retries import submit
+from tests.scheduler.test_server import InterruptedStore, RecordingConnection, build_config
 from tests.scheduler.test_undelivered_results import get_call_id, resend, submit_after_takeover
 
 
@@ -97,3 +104,28 @@ def test_only_its_resend_gets_a_result_that_a_retry_claimed_from_a_failed_owner(
     assert submit_after_takeover(harness, "retry") == "first"
     harness.advance(1, harness.host)
     assert not any(program.abandonments for program in harness.shard.programs.live.values())
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_new_owner_waits_for_a_gateway_that_has_timed_out_before_the_takeover(harness, is_silent):
+    submit(harness, "first")
+    harness.restart()
+
+    async def lose_gateway_and_acquire_shard():
+        store = InterruptedStore(harness.database)
+        server = SchedulerServer(build_config(), "scheduler", store, create_policy)
+        server.accept_connection(gateway := RecordingConnection())
+        server._peers.record_ping(gateway, Ping(role="gateway"))
+        gateway.silent_ticks = 1000 * is_silent
+        server.forget_connection(gateway)
+        server.shards[0] = harness.shard
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(harness.shard, "tick", Mock())
+            patch.setattr(server, "_send_output", Mock())
+            server._tick_shards(expires_programs=False)
+
+    asyncio.run(lose_gateway_and_acquire_shard())
+    harness.advance(RETRY_WINDOW_S + 2, harness.host)
+    assert (harness.get_call("first").status == "cancelled") != is_silent
+    harness.advance(Abandonment.GATEWAY_SILENT.value, harness.host)
+    assert harness.get_call("first").status == "cancelled"

@@ -27,7 +27,9 @@ class RecentAbandonments:
         self._drop_expired(now)
         self._has_owner = connection is not None
         if connection is not None:
-            for _, report in self._reports:
+            for _ in range(len(self._reports)):  # This owner can also fail before its commit.
+                _, report = self._reports.popleft()
+                self._reports.append((now, report))
                 connection.send(report)
 
     def _drop_expired(self, now: float) -> None:

@@ -1,13 +1,15 @@
 """Renders large results one at a time, and no faster than their clients read them.
 
 The gateway never stops reading a scheduler's connection, which other clients share. It drops the
-results that exceed its budget instead, and fetches them again. See journal/backpressure.md.
+results that exceed its budget instead, and fetches them again. It also *returns* a waiting result
+of a call without an ID to its shard, where a retry finds it if the gateway fails. See
+journal/backpressure.md.
 """
 
 import asyncio
 import math
 import time
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -31,6 +33,9 @@ SLICE_S = 0.005
 PAUSE_RATIO = 0.25
 """Other requests, which take several iterations of the event loop, get this share of the time."""
 POLL_INTERVAL_S = 0.01
+RETURN_DELAY_S = 0.25
+MAX_FETCH_COUNT = 4
+"""So many returned results of a backlog are fetched at once, or one while clients are behind."""
 MAX_BLOCKED_S, MAX_FULL_S = 2.0, 60.0
 MAX_SLOW_SHARE = 0.75
 """Above `CONGESTED_SHARE` of `gateway.unsent_bytes`, a result waits until its tenant's previous one
@@ -48,6 +53,8 @@ class _Backlog:
     def __init__(self) -> None:
         self.held: FairQueue[_Entry] = FairQueue()
         self.dropped: FairQueue[_Entry] = FairQueue()
+        self.fetch_times: dict[Operation, float] = {}
+        """Of the returned results whose turn has come. Each counts for up to `MAX_BLOCKED_S`."""
         self.held_bytes = 0
         self.rendered_at = time.monotonic()
         """Of its last result, or when its first one has arrived."""
@@ -59,9 +66,12 @@ class _Entry(msgspec.Struct, eq=False):
     operation: Operation
     backlog: _Backlog
     size_bytes: int
+    response_bytes: int
     reply: ResultReply | None = None
     is_counted: bool = False
     """Whether `size_bytes` counts as held. Without a `reply`, that is being fetched again."""
+    is_returned: bool = False
+    """It waits in `held` without a `reply`, which is fetched again only for its turn."""
 
     def get_program_id(self) -> str:
         return getattr(self.operation.request, "program_id", "")
@@ -87,12 +97,15 @@ class LargeResults:
         self,
         deliver_reply: Callable[[Operation, ResultReply], None],
         fetch_again: Callable[[Operation], None],
+        try_return: Callable[[Operation], bool],
     ) -> None:
         self.compute_unsent_share: Callable[[int], float] = lambda _size_bytes: 0.0
         """Returns the share of `gateway.unsent_bytes` that is used after such a response."""
         self.entries: dict[Operation, _Entry] = {}
         self._deliver_reply = deliver_reply
         self._fetch_again = fetch_again
+        self._try_return = try_return
+        self._arrivals: deque[tuple[float, _Entry]] = deque()
         self._backlogs: OrderedDict[tuple[str, bool], _Backlog] = OrderedDict()
         """By tenant and size class, in the order of their turns."""
         self._held_bytes = 0
@@ -101,33 +114,54 @@ class LargeResults:
         self._task: asyncio.Task[None] | None = None
 
     def add_reply(self, operation: Operation, reply: ResultReply) -> bool:
-        """Return false if `reply` is dropped, so that `fetch_again` will follow."""
+        """Return false if `reply` is dropped but not returned. `fetch_again` will follow."""
         tenant, previous = getattr(operation.request, "tenant", ""), self.entries.get(operation)
-        key = tenant, _measure_response(reply) > MAX_MEDIUM_BYTES
-        backlog = self._backlogs.setdefault(key, _Backlog())
-        is_held = bool(previous and previous.is_counted) or (
+        response_bytes = _measure_response(reply)
+        backlog = self._backlogs.setdefault((tenant, response_bytes > MAX_MEDIUM_BYTES), _Backlog())
+        has_turn = operation in backlog.fetch_times
+        is_held = bool(has_turn or (previous and previous.is_counted)) or (
             not backlog.dropped and self._can_hold_result(backlog)
         )
         self.discard_operation(operation)
-        entry = self.entries[operation] = _Entry(operation, backlog, measure_output(reply))
+        entry = _Entry(operation, backlog, measure_output(reply), response_bytes)
+        self.entries[operation] = entry
         if is_held:
             entry.reply = reply
             self._count_entry(entry)
-        (backlog.held if is_held else backlog.dropped).add_item("", entry.get_program_id(), entry)
+            self._arrivals.append((time.monotonic(), entry))
+        else:
+            entry.is_returned = self._try_return(operation)
+        queue = backlog.held if is_held or entry.is_returned else backlog.dropped
+        (queue.add_first_item if has_turn else queue.add_item)("", entry.get_program_id(), entry)
         if self._task is None or self._task.done():
             self._task = start_background_task(self._deliver_results)
-        return is_held
+        return queue is backlog.held
 
     def is_waiting(self, operation: Operation) -> bool:
-        """Return whether `operation` waits for this gateway, and so needs no resend."""
+        """Return whether `operation` waits for this gateway, and so needs no resend.
+
+        A returned result needs one, since its shard takes a lost connection for a failure.
+        """
         entry = self.entries.get(operation)
-        return entry is not None and (entry.reply is not None or not entry.is_counted)
+        if entry is None or entry.is_returned:
+            return False
+        return entry.reply is not None or not entry.is_counted
 
     def discard_operation(self, operation: Operation) -> None:
         if (entry := self.entries.pop(operation, None)) is not None:
-            self._held_bytes -= entry.size_bytes * entry.is_counted
-            entry.backlog.held_bytes -= entry.size_bytes * entry.is_counted
-            entry.reply = None
+            entry.backlog.fetch_times.pop(operation, None)
+            self._drop_reply(entry)
+
+    def _drop_reply(self, entry: _Entry, is_returned: bool = False) -> None:
+        self._held_bytes -= entry.size_bytes * entry.is_counted
+        entry.backlog.held_bytes -= entry.size_bytes * entry.is_counted
+        entry.reply, entry.is_counted, entry.is_returned = None, False, is_returned
+
+    def _return_waiting_results(self) -> None:
+        while self._arrivals and self._arrivals[0][0] + RETURN_DELAY_S <= time.monotonic():
+            _, entry = self._arrivals.popleft()
+            if entry.reply is not None and self._try_return(entry.operation):
+                self._drop_reply(entry, is_returned=True)
 
     def _can_hold_result(self, backlog: _Backlog) -> bool:
         """A tenant's own results count twice, so it leaves half of the budget to the others."""
@@ -141,9 +175,12 @@ class LargeResults:
     async def _deliver_results(self) -> None:
         while self.entries:
             busy_s = await self._deliver_slice()
+            self._return_waiting_results()
             self._fetch_dropped_results()
             await asyncio.sleep(PAUSE_RATIO * busy_s if busy_s else POLL_INTERVAL_S)
-        self._fetch_dropped_results()  # It frees the discarded entries.
+        self._arrivals.clear()
+        self._take_next_entry()  # These free the discarded entries.
+        self._fetch_dropped_results()
 
     async def _deliver_slice(self) -> float:
         """Return the time that the rendering has taken."""
@@ -168,18 +205,32 @@ class LargeResults:
     def _take_next_entry(self) -> _Entry | None:
         for key, backlog in self._backlogs.items():
             while backlog.held:
-                if (entry := backlog.held.take_item()).reply is None:
+                entry = backlog.held.take_item()
+                if entry.reply is None and (not entry.is_returned or self._try_fetch(entry)):
                     continue
-                if self._try_take_turn(backlog, entry.reply):
+                if entry.reply is not None and self._try_take_turn(entry):
                     self._backlogs.move_to_end(key)
                     return entry
                 backlog.held.add_first_item("", entry.get_program_id(), entry)
                 break
         return None
 
-    def _try_take_turn(self, backlog: _Backlog, reply: ResultReply) -> bool:
-        """Return whether `reply` is rendered now."""
-        share, now = self.compute_unsent_share(_measure_response(reply)), time.monotonic()
+    def _try_fetch(self, entry: _Entry) -> bool:
+        """Return whether a returned result is being fetched."""
+        fetch_times, now = entry.backlog.fetch_times, time.monotonic()
+        is_congested = self.compute_unsent_share(entry.response_bytes) > CONGESTED_SHARE
+        fetch_count = sum(now - started_at < MAX_BLOCKED_S for started_at in fetch_times.values())
+        if fetch_count >= (1 if is_congested else MAX_FETCH_COUNT):
+            return False
+        if has_turn := self._try_take_turn(entry):
+            fetch_times[entry.operation] = now
+            self._fetch_again(entry.operation)
+        return has_turn
+
+    def _try_take_turn(self, entry: _Entry) -> bool:
+        """Return whether `entry` is rendered now, or would be if it had its `reply`."""
+        backlog = entry.backlog
+        share, now = self.compute_unsent_share(entry.response_bytes), time.monotonic()
         if self.compute_unsent_share(0) <= (CONGESTED_SHARE if share <= 1.0 else IDLE_SHARE):
             return True
         is_behind = backlog.is_client_behind()
@@ -187,7 +238,8 @@ class LargeResults:
             return not is_behind or now - backlog.rendered_at >= MAX_BLOCKED_S
         if now - max(backlog.rendered_at, self._forced_at) < MAX_FULL_S:
             return False
-        self._forced_at = now
+        if entry.reply is not None:
+            self._forced_at = now
         return True
 
     def _fetch_dropped_results(self) -> None:
@@ -197,5 +249,8 @@ class LargeResults:
                 if self.entries.get((entry := backlog.dropped.take_item()).operation) is entry:
                     self._count_entry(entry)
                     self._fetch_again(entry.operation)
-            if not (backlog.held_bytes or backlog.dropped or backlog.is_client_behind()):
+            has_results = (
+                backlog.held_bytes or backlog.held or backlog.dropped or backlog.fetch_times
+            )
+            if not (has_results or backlog.is_client_behind()):
                 del self._backlogs[key]

@@ -46,6 +46,8 @@ CLOCK_RESOLUTION_S = 0.002
 COMPRESSION_DELAY_S, COMPRESSION_SHARE = 10.0, 0.25
 """A body is compressed after this time, while bodies fill this share of `buffered_bytes`. At a
 peak, the tenth of the calls that wait so long has most of the bytes."""
+RETURNED_RESULT_VERSION = 6
+"""The first protocol version with `AbandonCall.is_waiting`."""
 
 _decode_previews = msgspec.msgpack.Decoder(list[RoutedPreview]).decode
 
@@ -65,7 +67,9 @@ class Owners:
         self._admission_waits = AdmissionWaits(self._end_admission_wait)
         self.cells = CellLinks(config, cell, self.slot_maps, self._receive, self._resend_all, role)
         self.capacity = Capacity(config.gateway, self.slot_maps)
-        self.large_results = LargeResults(self._deliver_large_result, self._fetch_again)
+        self.large_results = LargeResults(
+            self._deliver_large_result, self._fetch_again, self._try_return_result
+        )
         self.resend_count = 0
         self.reply_count = 0
         self.on_slot_map_change: Callable[[], None] = lambda: None
@@ -134,10 +138,7 @@ class Owners:
             can_be_answered = operation.unconfirmed_since or operation in self.large_results.entries
             self._unsubscribe(operation)
             self._remove(operation)
-            request = operation.request
-            if operation.is_admitted and type(request) is calls.GetCall and request.claimant:
-                ids = (request.tenant, request.program_id, request.call_id, request.claimant)
-                report = calls.AbandonCall(0, request.shard, *ids, operation.retry_key)
+            if report := operation.build_abandonment():
                 operation.queue.abandonments.add(report, self._loop.time())
                 # The owner keeps no record of a resend that it answers from its store.
                 if can_be_answered and (connection := operation.queue.owner.connection):
@@ -409,23 +410,50 @@ class Owners:
 
     def _hold_large_result(self, operation: Operation, reply: ResultReply) -> None:
         operation.unconfirmed_since, operation.queue.large_result_at = None, self._loop.time()
+        if type(reply) is calls.CallState and type(request := operation.request) is Submit:
+            self._replace_submit(operation, request, reply.program_id, reply.call.call_id)
+            self.capacity.release_buffer(operation)
         if not self.large_results.add_reply(operation, reply):
             del self._operations_by_id[reply.request_id]
             operation.connection = None  # An `Unsubscribe` would give the result to a retry.
-            if type(reply) is calls.CallState and type(request := operation.request) is Submit:
-                self._replace_submit(operation, request, reply.program_id, reply.call.call_id)
-                self.capacity.release_buffer(operation)
+
+    def _try_return_result(self, operation: Operation) -> bool:
+        """Return whether the owner keeps the result for a retry, which no started stream has."""
+        report, connection = operation.build_abandonment(), operation.connection
+        if (
+            report is None
+            or connection is None
+            or operation.has_started_response()
+            or self.slot_map.get_fleet_version() < RETURNED_RESULT_VERSION
+        ):
+            return False
+        report.is_waiting = True
+        operation.is_resent = True  # An overloaded owner can reject the report.
+        connection.send(report)
+        return True
 
     def _deliver_large_result(self, operation: Operation, reply: ResultReply) -> None:
         if operation.connection is not None:
             del self._operations_by_id[operation.request.request_id]
         self._remove(operation)
+        report, exchange = operation.build_abandonment(), operation.get_exchange()
+        watch_loss = exchange.get_loss_watcher() if exchange else None
         try:
             operation.handle_reply(reply)
         except Exception as error:
             self.fail(operation, convert_exception(error, type(reply).__name__))
+        if report and watch_loss:
+            watch_loss(partial(self._send_report, operation.queue, report))
+
+    def _send_report(self, queue: ShardQueue, report: calls.AbandonCall) -> None:
+        queue.abandonments.add(report, self._loop.time())
+        if connection := queue.owner.connection:
+            connection.send(report)
 
     def _fetch_again(self, operation: Operation) -> None:
+        if operation.connection is not None:  # The resend replaces it without an `Unsubscribe`.
+            del self._operations_by_id[operation.request.request_id]
+            operation.connection = None
         self._resend(operation, copy(operation.request))
 
     def _receive_delta(self, operation: Operation, delta: calls.TextDelta) -> None:

@@ -81,6 +81,14 @@ class Operation(ABC):
     @abstractmethod
     def handle_error(self, error: HttpError) -> None: ...
 
+    def build_abandonment(self) -> calls.AbandonCall | None:
+        """Return None unless this waits for an admitted call without a client's ID."""
+        request = self.request
+        if not (self.is_admitted and type(request) is calls.GetCall and request.claimant):
+            return None
+        ids = (request.tenant, request.program_id, request.call_id, request.claimant)
+        return calls.AbandonCall(request.request_id, request.shard, *ids, self.retry_key)
+
     def get_exchange(self) -> Exchange | None:
         """Return the request that this operation answers, or None if a task awaits it."""
         return None

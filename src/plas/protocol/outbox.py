@@ -50,6 +50,10 @@ class Outbox:
         self.bulk_bytes += size_bytes * is_bulk
         self.messages.append(_SizedMessage(message, size_bytes, is_bulk))
 
+    def list_bulk_messages(self) -> list[Any]:
+        items = (*self._bulk_messages, *self.messages) if self.bulk_bytes else ()
+        return [item.message for item in items if type(item) is _SizedMessage and item.is_bulk]
+
     def take_frame(self) -> bytes:
         """Return the next frame with its length prefix. The outbox must not be empty."""
         messages = self.messages

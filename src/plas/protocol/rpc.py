@@ -95,6 +95,8 @@ class Connection(asyncio.Protocol):
         self._frame_started_at = self._buffered_at = 0.0
         """When the first and the latest bytes of `_buffer` have arrived."""
         self._outbox = Outbox()
+        self.unsent_bulk: list[Any] = []
+        """During `on_close`, the messages of `send_bulk` of which no byte has been written."""
         self._is_flush_scheduled = self.is_write_paused = self._is_read_paused = False
         self._receive_s = 0.0
         self._is_closed_locally = False
@@ -119,12 +121,18 @@ class Connection(asyncio.Protocol):
         self._handshake_timer.cancel()
         self.handshake_ended.set()
         self.closed.set_result(None)
-        self._outbox = Outbox()
+        self._discard_outbox()
         self.is_write_paused = False
         self.is_closed_by_peer |= exc is None and not self._is_closed_locally
         if self.is_open:
             self.is_open = False
             self._on_close(self)
+        self.unsent_bulk = []
+
+    def _discard_outbox(self) -> None:
+        if self.is_open:
+            self.unsent_bulk += self._outbox.list_bulk_messages()
+        self._outbox = Outbox()
 
     def data_received(self, data: bytes) -> None:
         self.silent_ticks = 0
@@ -190,7 +198,7 @@ class Connection(asyncio.Protocol):
         if not (outbox := self._outbox):
             return
         if self._transport.is_closing():
-            self._outbox = Outbox()
+            self._discard_outbox()
             return
         # A node that has connected after a finalization's check would fail on a new format.
         peer = self.peer_versions

@@ -56,7 +56,7 @@ from plas.scheduler.resize.handler import ResizeHandler
 from plas.scheduler.resize.imports import Importer
 from plas.scheduler.resize.stale_programs import StalePrograms
 from plas.scheduler.retention import Retention
-from plas.scheduler.state.abandoned import AbandonedCalls
+from plas.scheduler.state.abandoned import AbandonedCalls, Abandonment
 from plas.scheduler.state.commits import CommitQueue, Ready, Transaction
 from plas.scheduler.state.host_prompts import HostPrompts
 from plas.scheduler.state.hosts import HostLinks
@@ -421,6 +421,13 @@ class Shard:
         """The driver calls this after it has recorded the answer to a probe."""
         for peer, request in self._held_retries.release_answered():
             self.handle_request(peer, request, now)
+
+    def set_silent_gateway(self, has_silent_gateway: bool) -> None:
+        self._abandoned.has_silent_gateway = has_silent_gateway
+
+    def handle_unsent_result(self, peer: int, request_id: int) -> None:
+        """The driver has discarded the `CallState` for that request, so a retry can claim it."""
+        self._abandoned.remove_request(peer, request_id, Abandonment.GATEWAY_LOST, self._ticked_at)
 
     def handle_disconnect(self, peer: int, is_silent: bool = False) -> None:
         """`is_silent` says that the scheduler has closed the connection after a timeout."""

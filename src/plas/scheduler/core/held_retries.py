@@ -3,6 +3,9 @@
 That request's `Unsubscribe` can still be on its way, or its gateway can have stopped. The shard
 probes each other gateway that waits for an equal call. If one answers and still waits, its request
 is that of another client. If one does not answer, it loses its equal calls to the retries.
+
+A retry can also overtake the request that it repeats. So a request that follows an equal retry from
+another gateway waits for a probe of its own, before whose answer its `Unsubscribe` would arrive.
 """
 
 from collections import OrderedDict
@@ -36,6 +39,8 @@ class HeldRetries:
         """Each retry with the number of the probe for which it waits."""
         self._probed_at: OrderedDict[tuple[str, str], int] = OrderedDict()
         """By tenant and `Submit.call_id`, the tick at which a retry's probes have ended."""
+        self._retries: OrderedDict[RetryKey, tuple[int, set[int]]] = OrderedDict()
+        """The tick of the last marked retry that has passed, and the peers of the recent ones."""
         self._tick_count = 0
 
     def hold_retry(self, peer: int, request: Submit) -> bool:
@@ -43,6 +48,9 @@ class HeldRetries:
         must_wait = self._abandoned.must_wait(request)
         probed_peers = set() if must_wait else self._select_peers(peer, request)
         if not (must_wait or probed_peers):
+            if request.is_retry and self._probes.is_enabled:
+                _, peers = self._retries.pop(retry_key := _get_retry_key(request), (0, set()))
+                self._retries[retry_key] = self._tick_count, peers | {peer}
             return False
         self.discard_request(peer, request.request_id)
         # A resend through another connection can overtake it.
@@ -78,12 +86,16 @@ class HeldRetries:
         min_tick = self._tick_count - PROBE_VALIDITY_TICKS
         while self._probed_at and next(iter(self._probed_at.values())) < min_tick:
             self._probed_at.popitem(last=False)
+        while self._retries and next(iter(self._retries.values()))[0] < min_tick:
+            self._retries.popitem(last=False)
         released = []
         for key, held in list(self._by_request.items()):
             if not held.probed_peers and not self._abandoned.must_wait(held.request):
                 released.append((key[0], self._by_request.pop(key).request))
         for peer in filter(self._probes.is_overdue, self._by_probed_peer):
             for held in list(self._by_probed_peer[peer]):
+                if held.peer == peer:  # No reply would reach its client yet.
+                    continue
                 retry_key = _get_retry_key(held.request)
                 self._waiters.redirect_equal_requests(peer, retry_key)
                 # A result that waits for its commit is abandoned only after that.
@@ -93,15 +105,20 @@ class HeldRetries:
 
     def _select_peers(self, peer: int, request: Submit) -> set[int]:
         """The retry's own gateway has sent its `Unsubscribe` before the retry."""
+        retry_key, waiters = _get_retry_key(request), self._waiters
+        _, retry_peers = self._retries.get(retry_key, (0, ()))
         if (
-            not (request.is_retry and self._probes.is_enabled)
+            not ((request.is_retry or retry_peers) and self._probes.is_enabled)
             or (request.tenant, request.call_id) in self._probed_at
-            or self._abandoned.find_live_program(request.tenant, request.retry_key, is_retry=True)
+            or self._abandoned.find_live_program(*retry_key, request.is_retry)
         ):
             return set()
-        indexes = self._waiters.requests, self._abandoned.deliveries.requests
-        retry_key = _get_retry_key(request)
-        return {other for index in indexes for other in index.get_request_ids(retry_key)} - {peer}
+        peers: set[int] = set()
+        if request.is_retry:
+            indexes = waiters.requests, waiters.started_streams, self._abandoned.deliveries.requests
+            peers = {other for index in indexes for other in index.get_request_ids(retry_key)}
+        can_be_overtaken = any(other != peer for other in retry_peers)
+        return peers | {peer} if can_be_overtaken else peers - {peer}
 
     def _end_probe(self, held: _HeldRetry, peer: int) -> list[tuple[int, Submit]]:
         """Return the retry with its peer if that was its last probe."""

@@ -23,7 +23,7 @@ from plas.scheduler.core.submission import RequestError
 from plas.scheduler.core.waiters import Waiters, build_deleted_error
 from plas.scheduler.pools.attempts import get_recorded_service_us
 from plas.scheduler.pools.registry import ModelPools
-from plas.scheduler.state.abandoned import AbandonedCalls
+from plas.scheduler.state.abandoned import AbandonedCalls, Abandonment
 from plas.scheduler.state.commits import CommitQueue
 from plas.scheduler.state.entities import OpenCall, Program, Waiter
 from plas.scheduler.state.history import decode_call, select_page
@@ -189,11 +189,16 @@ class RequestHandler:
         self._watch_call(program, call, waiter, now, is_resend=bool(request.claimant))
 
     def _abandon_call(
-        self, _peer: int, request: calls.AbandonCall, program: Program, now: float
+        self, peer: int, request: calls.AbandonCall, program: Program, now: float
     ) -> None:
         """The takeover has already abandoned an open call."""
-        call = submission.find_call(program, request.call_id)
-        if isinstance(call, OpenCall):
+        call, deliveries = (
+            submission.find_call(program, request.call_id),
+            self._abandoned.deliveries,
+        )
+        if request.is_waiting:
+            deliveries.return_result(peer, request.request_id)
+        elif isinstance(call, OpenCall):
             _check_claimant(program, request.call_id, request.claimant)
             self._abandoned.confirm_departure(call)
         elif call is not None and call.status != "cancelled":
@@ -201,6 +206,7 @@ class RequestHandler:
             _check_claimant(program, request.call_id, request.claimant)
             if not program.is_live:
                 submission.reserve_snapshot(self._commits, program)
+            self._abandoned.remove_request(peer, request.request_id, Abandonment.GATEWAY_LOST, now)
             self._abandoned.add_result(program, call, request.retry_key, now)
 
     def _watch_call(

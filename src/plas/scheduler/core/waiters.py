@@ -41,6 +41,8 @@ class Waiters:
         """The driver sets this to the peers whose ping is late."""
         self.requests = RequestIndex()
         """The waiters of calls without a client's ID, except streams that a gateway has started."""
+        self.started_streams = RequestIndex()
+        """Those streams. A retry waits for their gateways' probes, but never takes their calls."""
         self.large_reads = commits.large_reads
         """The requests that wait for a stored result."""
         self._commits = commits
@@ -78,9 +80,9 @@ class Waiters:
         waiter.target = call
         self._register(waiter)
         call.waiters[waiter] = None
-        if record.retry_key and waiter.previewed_id is None:
-            retry_key = call.program.tenant, record.retry_key
-            self.requests.add_request(waiter.peer, request_id, retry_key)
+        if record.retry_key:
+            index = self.requests if waiter.previewed_id is None else self.started_streams
+            index.add_request(waiter.peer, request_id, (call.program.tenant, record.retry_key))
         if waiter.wait == Wait.STREAM and len(call.streams) < MAX_STREAMS_PER_CALL:
             waiter.commit_number = commits.transaction.number
             call.streams += (waiter,)
@@ -231,7 +233,8 @@ class Waiters:
                     self._starting_streams[waiter] = self._probes.request_probe(waiter.peer)
             elif self._probes.is_answered(waiter.peer, number):
                 del self._starting_streams[waiter]
-                self.requests.discard_request(waiter.peer, waiter.request_id)
+                if retry_key := self.requests.discard_request(waiter.peer, waiter.request_id):
+                    self.started_streams.add_request(waiter.peer, waiter.request_id, retry_key)
 
     def _redirect_waiters(self, waiters: Iterable[Waiter]) -> None:
         """Make silent gateways ask again, and keep their calls for retries in case they fail."""
@@ -245,7 +248,7 @@ class Waiters:
             by_request_id = self._by_peer[waiter.peer] = {}
         elif waiter.request_id in by_request_id:  # The network has repeated the request.
             _detach(by_request_id[waiter.request_id])
-            self.requests.discard_request(waiter.peer, waiter.request_id)
+            self._unregister_waiter(waiter)
         by_request_id[waiter.request_id] = waiter
 
     def _unregister(self, waiters: Iterable[Waiter]) -> list[Waiter]:
@@ -256,7 +259,8 @@ class Waiters:
 
     def _unregister_waiter(self, waiter: Waiter) -> None:
         del self._by_peer[waiter.peer][waiter.request_id]
-        self.requests.discard_request(waiter.peer, waiter.request_id)
+        if not self.requests.discard_request(waiter.peer, waiter.request_id):
+            self.started_streams.discard_request(waiter.peer, waiter.request_id)
 
     def _take_call_waiters(self, call: OpenCall) -> list[Waiter]:
         waiters = self._unregister(call.waiters)

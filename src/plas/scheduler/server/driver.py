@@ -47,6 +47,7 @@ from plas.scheduler.server.pipeline import (
 from plas.scheduler.server.shard_failures import ShardFailures
 from plas.scheduler.server.slot_maps import StoredSlotMap
 from plas.scheduler.shard import Shard
+from plas.scheduler.state.abandoned import Abandonment
 from plas.scheduler.tracing.sender import TraceSender
 from plas.store.interface import (
     Acquisition,
@@ -98,6 +99,8 @@ class SchedulerServer:
         self.scheduler_addresses: list[str] = []
         self.store_heartbeat_at = time.monotonic()
         """When the store last answered a heartbeat."""
+        self._silent_gateway_until = 0.0
+        """Until then, a gateway that has timed out can return to its clients."""
         self.recovery_version = 0
         """That of the last heartbeat's `Membership`."""
         self.traces = TraceSender(config.fleet_id, config.time_scale)
@@ -273,8 +276,16 @@ class SchedulerServer:
     def forget_connection(self, connection: rpc.Connection) -> None:
         self._messages.handle_last_messages(connection)
         is_silent = self._peers.has_timed_out(connection, HEARTBEAT_INTERVAL_S)
+        if is_silent and (ping := self._peers.pings.get(connection)) and ping.role == "gateway":
+            self._silent_gateway_until = time.monotonic() + Abandonment.GATEWAY_SILENT.value
         peer, watched_peer = self._peers.remove_connection(connection)
-        self.update_shards(lambda shard: shard.handle_disconnect(peer, is_silent))
+
+        def disconnect_peer(shard: Shard) -> None:
+            for result in connection.unsent_bulk:
+                shard.handle_unsent_result(peer, result.request_id)
+            shard.handle_disconnect(peer, is_silent)
+
+        self.update_shards(disconnect_peer)
         if connection.is_closed_by_peer:
             self.update_shards(lambda shard: shard.hosts.confirm_close(watched_peer))
         self._has_events.set()
@@ -366,6 +377,7 @@ class SchedulerServer:
         def tick_shard(shard: Shard) -> None:
             shard.hosts.delayed_peers = delayed_peers
             shard.waiters.silent_peers = self._peers.silent_peers
+            shard.set_silent_gateway(time.monotonic() < self._silent_gateway_until)
             shard.hosts.renews_leases = self.has_store()
             shard.hosts.hears_store = time.monotonic() - self.store_heartbeat_at < STORE_SILENCE_S
             shard.hosts.confirm_exits(self._peers.closed_hosts)
@@ -465,7 +477,8 @@ class SchedulerServer:
         for peer, message in ready.messages:
             connection = connections.get(peer)
             if connection is not None:
-                send_output(connection, message)
+                if (request_id := send_output(connection, message)) is not None:
+                    shard.handle_unsent_result(peer, request_id)
                 self._unflushed_connections.add(connection)
         self._unflushed_connections.update(self._peers.send_probes())
         return ready.batch

@@ -14,7 +14,8 @@ MAX_PREVIEW_BACKLOG_BYTES = 64 << 20
 """Behind this much output, not counting large results, streams wait for their results."""
 
 
-def send_output(connection: rpc.Connection, message: AnyReply | CommandFrame) -> None:
+def send_output(connection: rpc.Connection, message: AnyReply | CommandFrame) -> int | None:
+    """Return the request ID of a result that has been replaced by a `Redirect`."""
     size_bytes = measure_output(message)
     if size_bytes <= MAX_UNCOUNTED_BYTES and not connection.is_write_paused:
         connection.send(message)
@@ -22,14 +23,15 @@ def send_output(connection: rpc.Connection, message: AnyReply | CommandFrame) ->
         is_stored = not isinstance(message, Prompt)
         if is_stored and connection.count_backlog_bytes() > MAX_RESULT_BACKLOG_BYTES:
             connection.send(Redirect(message.request_id, map_version=-1))
-        else:
-            connection.send_bulk(message, size_bytes)
+            return message.request_id
+        connection.send_bulk(message, size_bytes)
     elif not (
         connection.has_backlog()
         and _is_optional(message)
         and connection.count_backlog_bytes(includes_bulk=False) > MAX_PREVIEW_BACKLOG_BYTES
     ):
         connection.send(message, size_bytes)
+    return None
 
 
 def _is_optional(message: AnyReply | CommandFrame) -> bool:

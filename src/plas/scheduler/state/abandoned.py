@@ -18,7 +18,7 @@ import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterable
 from enum import Enum
-from itertools import islice, takewhile
+from itertools import islice, product, takewhile
 
 import msgspec
 
@@ -65,6 +65,10 @@ class AbandonedCall(msgspec.Struct, eq=False, gc=False):
     def get_key(self) -> CallKey:
         return self.program.tenant, self.program.program_id, self.call_id
 
+    def get_timeout_key(self) -> tuple[Abandonment, bool]:
+        """The second item says that a new owner has only assumed the loss of the gateway."""
+        return self.cause, self.cause is Abandonment.GATEWAY_LOST and self.first_claimable_tick > 0
+
 
 class AbandonedCalls:
     """Each `now` is in model seconds. Both callbacks are methods of `Programs`."""
@@ -79,14 +83,16 @@ class AbandonedCalls:
     ) -> None:
         self.clock_s = 0.0
         """The wall seconds in which a retry could have joined a call."""
+        self.has_silent_gateway = False
+        """The driver sets this for 600 s after a gateway's timeout, even before the takeover."""
         self.deliveries = Deliveries(probes)
         self._commits = commits
         self._renew_program = renew_program
         self._forget_if_unused = forget_if_unused
         self._by_call: dict[CallKey, AbandonedCall] = {}
         self._by_retry_key: dict[RetryKey, OrderedDict[AbandonedCall, None]] = {}
-        self._open_calls: dict[Abandonment, OrderedDict[AbandonedCall, OpenCall]] = {
-            cause: OrderedDict() for cause in Abandonment
+        self._open_calls: dict[tuple[Abandonment, bool], OrderedDict[AbandonedCall, OpenCall]] = {
+            key: OrderedDict() for key in product(Abandonment, (False, True))
         }
         self._final_calls: OrderedDict[AbandonedCall, CallSummary] = OrderedDict()
         self._sent_results: dict[CallKey, tuple[AbandonedCall, Delivery]] = {}
@@ -108,12 +114,14 @@ class AbandonedCalls:
 
     def add_result(self, program: Program, call: CallSummary, retry_key: bytes, now: float) -> None:
         """Keep a result that a former owner has committed, but no client has received."""
-        if (program.tenant, program.program_id, call.call_id) in self._sent_results:
+        key = program.tenant, program.program_id, call.call_id
+        if (sent := self._sent_results.get(key)) and not sent[1].has_arrived:
             return  # A resend of the request is receiving it.
         cause = Abandonment.CLIENT_LEFT
         self._insert(AbandonedCall(program, call.call_id, retry_key, call, cause, True))
         if not program.is_live:
             self._renew_program(program, now)
+        self._end_delivery(key, sends_result=False)
 
     def confirm_departure(self, call: OpenCall) -> None:
         """Shorten the timeout of an abandoned call whose gateway reports that the client left."""
@@ -216,8 +224,7 @@ class AbandonedCalls:
         if is_reachable and not (in_flight and self._pending_number == previous_number):
             self.clock_s += min(elapsed_wall_s, MAX_TICK_S)
         for delivery in self.deliveries.take_expired():
-            if self.deliveries.by_request.get((delivery.peer, delivery.request_id)) is delivery:
-                self._end_delivery(delivery.call_key, sends_result=False)
+            self._end_delivery(delivery.call_key, sends_result=False)
         for delivery in self.deliveries.list_overdue():
             self.remove_request(delivery.peer, delivery.request_id, Abandonment.GATEWAY_LOST, now)
             self._commits.add_reply(delivery.peer, Redirect(delivery.request_id, map_version=-1))
@@ -261,8 +268,10 @@ class AbandonedCalls:
     def take_expired(self) -> list[OpenCall]:
         """Forget the calls that no retry has claimed in time, and return the open ones."""
         expired_calls = []
-        for cause, open_calls in self._open_calls.items():
-            for entry in self._list_expired(open_calls, cause.value):
+        for (cause, is_assumed), open_calls in self._open_calls.items():
+            can_be_silent = is_assumed and self.has_silent_gateway
+            timeout_s = (Abandonment.GATEWAY_SILENT if can_be_silent else cause).value
+            for entry in self._list_expired(open_calls, timeout_s):
                 expired_calls.append(open_calls[entry])
                 self._remove(entry)
         for entry in self._list_expired(self._final_calls, RETRY_WINDOW_S):
@@ -288,9 +297,10 @@ class AbandonedCalls:
         if previous := self.deliveries.by_request.get((waiter.peer, waiter.request_id)):
             self._end_delivery(previous.call_key, sends_result=True)  # The network repeated it.
         self._end_delivery(key, sends_result=True)
-        delivery = Delivery(waiter.peer, waiter.request_id, key, needs_probe)
+        retry_key = entry.program.tenant, entry.retry_key
+        delivery = Delivery(waiter.peer, waiter.request_id, key, retry_key, needs_probe)
         self._sent_results[key] = entry, delivery
-        self.deliveries.add_delivery(delivery, (entry.program.tenant, entry.retry_key))
+        self.deliveries.add_delivery(delivery)
 
     def _end_delivery(self, key: CallKey, sends_result: bool) -> None:
         if (sent := self._sent_results.pop(key, None)) is None:
@@ -334,7 +344,7 @@ class AbandonedCalls:
         retry_key = program.tenant, entry.retry_key
         self._by_retry_key.setdefault(retry_key, OrderedDict())[entry] = None
         if isinstance(entry.call, OpenCall):
-            self._open_calls[entry.cause][entry] = entry.call
+            self._open_calls[entry.get_timeout_key()][entry] = entry.call
         else:
             self._final_calls[entry] = entry.call
         program.abandonments[call_id] = AbandonmentRecord(
@@ -346,7 +356,7 @@ class AbandonedCalls:
     def _remove(self, entry: AbandonedCall) -> None:
         program = entry.program
         del self._by_call[entry.get_key()]
-        self._open_calls[entry.cause].pop(entry, None)
+        self._open_calls[entry.get_timeout_key()].pop(entry, None)
         self._final_calls.pop(entry, None)
         entries = self._by_retry_key[program.tenant, entry.retry_key]
         del entries[entry]

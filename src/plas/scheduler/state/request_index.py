@@ -18,7 +18,8 @@ class RequestIndex:
         self._retry_keys[peer, request_id] = retry_key
         self._request_ids.setdefault(retry_key, {}).setdefault(peer, {})[request_id] = None
 
-    def discard_request(self, peer: int, request_id: int) -> None:
+    def discard_request(self, peer: int, request_id: int) -> RetryKey | None:
+        """Return the key under which the index had the request, if any."""
         if (retry_key := self._retry_keys.pop((peer, request_id), None)) is not None:
             by_peer = self._request_ids[retry_key]
             del by_peer[peer][request_id]
@@ -26,6 +27,7 @@ class RequestIndex:
                 del by_peer[peer]
             if not by_peer:
                 del self._request_ids[retry_key]
+        return retry_key
 
     def get_request_ids(self, retry_key: RetryKey) -> Mapping[int, Mapping[int, None]]:
         """Return them by peer."""
