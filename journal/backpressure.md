@@ -12,7 +12,7 @@ No node stops reading a connection because its own output is behind, so no two n
 | Hop | Bound | What waits |
 |---|---|---|
 | Any connection | Frames of about 64 KiB or one message. 4 MiB encoded and 10 ms of handlers per iteration | Messages, unencoded, so waiters of one result share it |
-| Server to host | 6 responses above 256 KiB at once, decoded in slices of 5 ms. None for a shard that is behind while 128 MiB of results wait | The rest of the body, in the server. Tenants and servers [take turns](bugs/large-responses-wait-in-one-queue.md) |
+| Server to host | 6 responses above 256 KiB at once, decoded in slices of 5 ms. None for a shard that is behind while 128 MiB of results wait | The rest of the body, in the server, and after 2 s [in a file](bugs/unread-response-is-discarded.md). Tenants and servers [take turns](bugs/large-responses-wait-in-one-queue.md) |
 | Host to scheduler | Behind 4 MiB, previews [omit log probabilities](bugs/host-previews-fill-slow-link.md) | The values, in the result |
 | Scheduler to gateway | Reads of 64 KiB or more start while the connection has under 4 MiB of backlog, 8 MiB at a time | The request. Tenants, then programs, take turns |
 | The same, new results | Behind 64 MiB, the gateway is told to fetch the result from the store. Behind 64 MiB of other output, previews are omitted | The result, in the store |
@@ -20,7 +20,8 @@ No node stops reading a connection because its own output is behind, so no two n
 
 Two kinds of message change their order. Pings and announcements pass a backlog. A large final reply is passed by later messages, never
 the reverse, so it still follows its request's previews. Requests keep their order, on which dependencies, `Unsubscribe` and probes rely.
-No format changed.
+A result without an ID that waits in a gateway is [returned to its shard](bugs/waiting-result-counts-as-delivered.md), and a stalled client's
+output [moves to a file](bugs/busy-client-is-reset.md).
 
 ## Options
 
@@ -74,4 +75,4 @@ When 200 or 480 results ended at the same instant, some runs had reruns. In the 
 - One result is rendered in one event, usually in 40 to 60 ms. Page faults raised single ones to 185 ms. The end of a Responses stream,
   which repeats the values four times, takes up to 180 ms (1,400 before its events shared them).
 - A host parses each event of a stream whole, and keeps a fifth of each open stream's log probabilities, because a new owner can ask for them.
-- If the client of a call without an ID leaves while its result waits in the gateway, its retry can start a new call, as when it leaves during the transfer.
+- A gateway's crash during the transfer of a response [runs a call without an ID again](bugs/waiting-result-counts-as-delivered.md).

@@ -57,6 +57,6 @@ a new one, so no protocol is right in both, and plas runs the call again. That l
 - a gateway that fails between its answer to the probe and its write, which is one round trip and was up to 2.25 s.
 
 A scheduler that fails between a result's commit and its send leaves that knowledge only in the gateway. The gateway resends the request
-or reports its end, so the result is lost to a retry only if the gateway or the next owner fails too. Logging each send would close that,
+or repeats its report of the request's end until an owner has lasted for 10 s, so the result is lost to a retry only if the gateway fails too. Logging each send would close that,
 for a second commit before every reply; that was not tried. A result that a retry has claimed stays in the log under the retry's own ID
 until it has left, so the retry's resend finds it after a takeover.

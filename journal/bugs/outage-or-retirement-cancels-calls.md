@@ -10,6 +10,10 @@ model cancelled its open calls.
 **Fix.** The timeout stops while no gateway or store is reachable. A silent gateway's calls get 600 s, the default timeout of the
 stock SDKs. A retired model serves its open calls, and `plas up` keeps its engine hosts until they have ended.
 
+A new owner has no record of a gateway that was paused just before the takeover. Gateways also connect to schedulers without a shard, so it
+gives its restored calls 600 s if it has seen any gateway time out in the last 600 s. Always giving them 600 s was built and dropped: after
+a restart of the whole fleet, calls that nobody retries then ran ten times as long.
+
 **What remains.** A call must become final. So a retired model's calls are cancelled after 60 s without an engine, those of a model
 that is replaced in place at once, and a call without an ID after its timeout, since nobody could name it.
 

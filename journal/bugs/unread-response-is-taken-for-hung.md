@@ -9,7 +9,7 @@ lease again, and their calls ran again.
 
 **Fix.** They count from the last time at which the response waited.
 
-**Cost.** One assignment per waiting response, four times per second. A response whose server has closed its socket meanwhile can still be
-lost, and then runs again.
+**Cost.** One assignment per waiting response, four times per second. A waiting response is
+[spooled](unread-response-is-discarded.md) as long as the disk has room.
 
 **Test.** `test_response_that_the_host_does_not_read_has_no_deadline` (tests/engine/test_suspicion.py).

@@ -55,6 +55,7 @@ class InterruptedStore:
 class RecordingConnection:
     def __init__(self):
         self.error_codes = {}
+        self.unsent_bulk = []
         self.silent_ticks = 0
         self.is_closed_by_peer = self.is_write_paused = False
 
