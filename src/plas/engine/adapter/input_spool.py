@@ -102,7 +102,8 @@ class InputSpool:
 
     def _write_block(self, stack: ExitStack) -> None:
         while self._unwritten:
-            self._file = self._file or stack.enter_context(tempfile.TemporaryFile(buffering=0))
+            if self._file is None:
+                self._file = stack.enter_context(tempfile.TemporaryFile(buffering=0))  # noqa: SIM115
             written_bytes = os.pwrite(self._file.fileno(), self._unwritten, self._write_offset)
             self._write_offset += written_bytes
             self._unwritten = self._unwritten[written_bytes:]
