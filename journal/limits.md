@@ -22,7 +22,8 @@ fleet must serve, so the second does. A further witness only adds a machine to "
 - Later grants have left no trace either, and a program can have had any number of further calls, so no charge is an upper bound.
 
 The entry also said that the service of attempts that were open at the backup is lost. The backup has their ceilings, so that was
-[a bug](bugs/restored-attempt-is-free.md), which is fixed. A follow-up of an output that its client never saw is a known issue.
+[a bug](bugs/restored-attempt-is-free.md), which is fixed, as is a [follow-up](bugs/follow-up-continues-rolled-back-output.md) by a response ID.
+A native `parent` is only a call ID, so the request of a client that saw the first output equals that of one that has read the second, which must run.
 
 ## Requests
 

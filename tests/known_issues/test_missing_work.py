@@ -1,27 +1,8 @@
 """Open bugs in which a result or a priority omits work that a server has done."""
 
-from plas.protocol import calls
-from plas.protocol.engines import Dispatch, Progress
+from plas.protocol.engines import Dispatch
 from tests.known_issues.marks import check_promise, mark_open_bug, parametrize_trigger
 from tests.scheduler.test_inferred_programs import submit
-
-
-@parametrize_trigger("has_takeover", "the new owner has no report of the stream yet")
-def test_cancelled_stream_reports_its_output_tokens(build_harness, has_takeover):
-    harness = build_harness(spec_fields={"is_server": True})
-    harness.submit("c0", wait=calls.Wait.STREAM)
-    [dispatch] = harness.host.take_commands(Dispatch)
-    progress = Progress(0, dispatch.attempt_id, 1000, 100, 50, 0, "", output_tokens=50)
-    harness.host.report(progress)
-    if has_takeover:
-        harness.fail_over()
-    replies = harness.send(calls.CancelCall, "c0")
-    if has_takeover:
-        harness.host.attach(progress)
-    harness.advance(2, harness.host)
-    assert replies[0].call.status == "cancelled"
-    with check_promise():
-        assert harness.get_call("c0").output_tokens == 50
 
 
 @mark_open_bug("only an upper bound of that work is known, which counts only in the usage")

@@ -30,6 +30,8 @@ ABANDONED_CAUSE = "the client left and did not retry"
 """The `Call.error` of a call with a `retry_key` that is cancelled because no request waits."""
 OUTPUT_LOST_CAUSE = "a failure lost output that had already been streamed"
 """The `Call.error` of a call with a `retry_key` whose only requests have got `stream_diverged`."""
+ROLLED_BACK_CAUSE = "a restore has rolled back its output"
+"""Why a response ID with another `Call.recovery_version` names no stored response."""
 
 CallStatus = Literal["waiting", "running", "completed", "cancelled", "failed"]
 ErrorCode = Literal[

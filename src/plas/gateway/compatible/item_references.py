@@ -52,7 +52,9 @@ class ItemReferences:
         key = _build_call_key(response_id)
         if key not in self._outputs:
             self._missing[key] = (item_id, response_id)
-        elif (output := self._outputs[key]) is None:
+        elif (output := self._outputs[key]) is None or (
+            output.recovery_version != response_id.recovery_version
+        ):
             self.error = _build_unknown_item_error(item_id)
             append_unresolved_item(messages, item)
         elif resolved := _select_item(output, response_id, kind, index, self.tags_named_ids):

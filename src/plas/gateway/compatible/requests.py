@@ -28,6 +28,7 @@ class ParentCall(msgspec.Struct, gc=False):
     is_inferred: bool
     model_index: int
     is_diverted: bool
+    recovery_version: int
 
 
 class Parent(ParentCall):

@@ -22,7 +22,7 @@ from plas.gateway.prompts import (
     decode_message,
     encode_messages,
 )
-from plas.protocol.calls import Call, PromptPart
+from plas.protocol.calls import ROLLED_BACK_CAUSE, Call, PromptPart
 from plas.protocol.chat import (
     TOOLS_ROLE,
     ChatMessage,
@@ -67,13 +67,13 @@ class ResponseId(msgspec.Struct, gc=False, array_like=True):
         return RESPONSE_ID_PREFIX + data.decode().rstrip("=")
 
     def locate_call(self) -> ParentCall:
-        ids = self.program_id, self.call_id
-        return ParentCall(*ids, self.is_inferred, self.model_index, self.is_diverted)
+        fields = self.program_id, self.call_id, self.is_inferred, self.model_index
+        return ParentCall(*fields, self.is_diverted, self.recovery_version)
 
     def encode_item_id(self, kind: str, index: int) -> str:
         """Return the ID of the output item at `index` among those of its `kind`, such as `msg`."""
         locator = ResponseId(self.program_id, self.call_id, self.is_inferred, self.is_stored)
-        locator.model_index = self.model_index
+        locator.model_index, locator.recovery_version = self.model_index, self.recovery_version
         return f"{kind}_{locator.encode().removeprefix(RESPONSE_ID_PREFIX)}_{index}"
 
 
@@ -119,13 +119,14 @@ def continue_response(
         response_id.instructions_length = previous.instructions_length
     is_unchanged = previous.instructions_digest == response_id.instructions_digest
     new_instructions = "" if is_unchanged else instructions
-    copy_prompt = partial(_copy_prompt, call, new_instructions, previous.instructions_length)
+    copy_prompt = partial(_copy_prompt, call, new_instructions, previous)
     return response_id, Parent(
         previous.program_id,
         previous.call_id,
         previous.is_inferred,
         previous.model_index,
         previous.is_diverted,
+        previous.recovery_version,
         new_instructions,
         copy_prompt,
     )
@@ -220,8 +221,10 @@ def _append_output(messages: list[ChatMessage], output: Call) -> None:
 
 
 def _copy_prompt(
-    call: CallInput, new_instructions: str, old_instructions_length: int, parts: list[PromptPart]
+    call: CallInput, new_instructions: str, previous: ResponseId, parts: list[PromptPart]
 ) -> CallInput:
+    if (output := parts[-1].output) and output.recovery_version != previous.recovery_version:
+        raise build_previous_response_error(ROLLED_BACK_CAUSE)
     messages: list[ChatMessage] = []
     for part in parts:
         content = decompress_content(part.content, zstandard.decompress)
@@ -233,9 +236,9 @@ def _copy_prompt(
             _append_output(messages, part.output)
     if new_instructions:
         system_text = messages[0].content if messages[0].role == "system" else None
-        if old_instructions_length and isinstance(system_text, str):
+        if previous.instructions_length and isinstance(system_text, str):
             # System items of the input were joined to the instructions.
-            other_text = system_text[old_instructions_length + len(SYSTEM_SEPARATOR) :]
+            other_text = system_text[previous.instructions_length + len(SYSTEM_SEPARATOR) :]
             messages[:1] = [ChatMessage("system", other_text)] if other_text else []
         messages.insert(0, ChatMessage("system", new_instructions))
     return msgspec.structs.replace(

@@ -249,6 +249,11 @@ class ResponseRenderer(Renderer):
         has_logprobs = self._tokens and self._tokens.has_unsent_values(LOGPROBS_CHANNEL)
         if has_logprobs and self._channel == TEXT_CHANNEL:
             events += self._render_delta_event(TEXT_CHANNEL, "")
+        if (
+            self.response_id.is_stored
+            and self.response_id.recovery_version != call.recovery_version
+        ):
+            self._identify_response(call)  # The stream has spanned a recovery, and has this output.
         status = self._complete_response(call)
         events += self._finish_item("completed" if call.tool_calls else status)
         self._assign_logprobs(call)
@@ -316,6 +321,7 @@ class ResponseRenderer(Renderer):
         response_id = self.response_id
         response_id.program_id, response_id.is_inferred = self.program_id, self.is_inferred
         response_id.call_id = call.call_id
+        response_id.recovery_version = call.recovery_version if response_id.is_stored else 0
         self._response.id, self._response.created_at = response_id.encode(), call.created_unix_s
         self._response.model = call.model or self._response.model
         self._response.service_tier = self._get_service_tier(call)

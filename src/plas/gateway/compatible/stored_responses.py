@@ -59,6 +59,8 @@ async def retrieve_response(gateway: Gateway, exchange: Exchange, response_id: s
         raise build_request_error("`stream` is not supported: repeat the request with its call ID")
     location = _locate_call(response_id)
     state = await _send_request(gateway, tenant, location, calls.GetCall, calls.CallState)
+    if state.call.recovery_version != location.recovery_version:
+        raise _build_not_found_error(calls.ROLLED_BACK_CAUSE)
     if (body := render_stored_response(location, state.call)) is None:
         raise _build_not_found_error("its request had `store: false`, or precedes release 0.5.0")
     exchange.respond(200, body)

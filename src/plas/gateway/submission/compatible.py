@@ -251,6 +251,7 @@ class Submission(CompletionSender):
         if parent is not None:
             submit.program_id = program_id or self._select_parent_program()
             table = self.gateway.owners.slot_map.model_table
+            submit.parent_recovery_version = parent.recovery_version
             submit.parent_model = table.get_model_name(parent.model_index)
             submit.body_mac = request.bind_body_mac(submit.body_mac, self.is_fork())
         if self.is_inferred:

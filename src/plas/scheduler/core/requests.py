@@ -292,10 +292,19 @@ class RequestHandler:
         call = _require_call(program, request.call_id)
         self._late_changes.check_change(request)
         if isinstance(call, OpenCall):
+            if self._awaits_host_report(call, now):  # The gateway resends it after a pause.
+                self._commits.add_reply(peer, Redirect(request.request_id, map_version=-1))
+                return
             self._lifecycle.cancel_call(call, "cancelled by the client", now)
         waiter = Waiter(peer, request.request_id)
         call = _require_call(program, request.call_id)
         self._watch_call(program, call, waiter, now)
+
+    def _awaits_host_report(self, call: OpenCall, now: float) -> bool:
+        """The log lacks a real server's output tokens, so a new owner needs its host's count."""
+        is_unreported = call.attempt is not None and call.attempt.engine is None
+        has_servers = self._pools.by_model[call.member.model].engines.has_servers()
+        return is_unreported and has_servers and self._pools.is_attaching(now)
 
     def _delete_call(
         self, peer: int, request: calls.DeleteCall, program: Program, now: float

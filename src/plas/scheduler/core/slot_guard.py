@@ -9,6 +9,8 @@ from plas.scheduler.core.call_index import list_call_keys
 from plas.scheduler.log.transferred_keys import TransferredKeys
 
 MAX_ABSENT_KEY_COUNT = 50_000
+VERSIONED_OUTPUT_VERSION = 6
+"""The first fleet version whose gateways put `Call.recovery_version` into response IDs."""
 
 
 class SlotGuard:
@@ -21,6 +23,11 @@ class SlotGuard:
         self._absent_keys: set[tuple[int, ShardAddress, str | tuple[bytes, ...]]] = set()
         """A resize ID, a source, and a program key or call keys that this source lacks."""
         self.transferred_keys = TransferredKeys(slot_maps)
+
+    def get_output_version(self) -> int:
+        """Return the `Call.recovery_version` of the shard's new results."""
+        is_enabled = self.slot_maps.current.get_fleet_version() >= VERSIONED_OUTPUT_VERSION
+        return self._recovery_version if is_enabled else 0
 
     def owns_slot(self, key: str) -> bool:
         return self.slot_maps.current.locate_key(key) == self.address

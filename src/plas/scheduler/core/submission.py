@@ -5,7 +5,7 @@ from functools import lru_cache
 from itertools import islice
 
 from plas.protocol.call_keys import hash_id
-from plas.protocol.calls import CallHashes, Error, ErrorCode, PromptKey, Submit
+from plas.protocol.calls import ROLLED_BACK_CAUSE, CallHashes, Error, ErrorCode, PromptKey, Submit
 from plas.protocol.chat import measure_content
 from plas.protocol.segments import SEGMENT_BYTES, find_context_overflow
 from plas.protocol.settings import Limits
@@ -255,6 +255,19 @@ def build_call_record(
         response_id=request.response_id,
         retains_prompt=request.retains_prompt,
     )
+
+
+def check_parent_version(program: Program, request: Submit, open_version: int) -> None:
+    """Raise `RequestError` if `request` continues another output of its parent than the stored one.
+
+    `open_version` is the `Call.recovery_version` that an open parent will get.
+    """
+    if request.parent is None or request.parent_recovery_version is None:
+        return
+    parent = find_call(program, request.parent)
+    version = parent.recovery_version if isinstance(parent, CallSummary) else open_version
+    if version != request.parent_recovery_version:
+        raise RequestError("unknown_dependency", ROLLED_BACK_CAUSE)
 
 
 def require_prompt_text(program: Program, summary: CallSummary) -> None:
