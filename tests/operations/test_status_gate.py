@@ -148,3 +148,13 @@ def test_expired_certificate_is_a_problem_until_its_renewed_file_is_loaded(tmp_p
             pass
 
     asyncio.run(asyncio.wait_for(renew_certificate(), TIMEOUT_S))
+
+
+def test_status_prints_the_pending_change_of_plas_up(start_cluster, tmp_path):
+    cluster = start_cluster("--engines", 1, "--config", write_settings(tmp_path, AUTH_TABLE))
+    write_settings(tmp_path, f"batch_pause_s = 0.002\n{AUTH_TABLE}")
+    wait_until(lambda: get_status(cluster.url, "operator-key")["pending_changes"])
+    result = run_plas("status", "--data-dir", cluster.data_dir)
+    assert (result.returncode, "batch_pause_s" in result.stdout) == (0, True)
+    write_settings(tmp_path, AUTH_TABLE)
+    wait_until(lambda: not get_status(cluster.url, "operator-key")["pending_changes"])

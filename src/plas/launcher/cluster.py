@@ -46,6 +46,7 @@ from plas.launcher.retirement import RetiredHosts
 from plas.launcher.server_models import ServerModels
 from plas.launcher.supervisor import Supervisor
 from plas.launcher.topology import LOOPBACK, ClusterPlan, Topology, get_connect_host
+from plas.protocol.statistics import ConfigStatus
 from plas.runtime.config import ClusterConfig, ConfigError, LocalSettings
 from plas.runtime.file_watcher import FileWatcher
 from plas.runtime.files import write_atomically
@@ -144,7 +145,7 @@ class Launcher:
         for name in (SIZE_REQUEST_FILE, SIZE_STATUS_FILE, RELOAD_STATUS_FILE):
             (self._data_dir / name).unlink(missing_ok=True)
         write_reload_status(self._data_dir / RELOAD_STATUS_FILE, 0.0)
-        self._supervisor.publish_problem("")
+        self._supervisor.publish_config_status(ConfigStatus())
         try:
             if self._cluster.identity.unmigrated_cells and not self._migrate_cells(clears_rollback):
                 return
@@ -356,9 +357,10 @@ class Launcher:
         try:
             cluster = self._apply_changes(self._source.read_settings(), None, is_requested)
         except Exception as error:
-            self._supervisor.publish_problem(f"`plas up` has rejected its settings: {error}")
+            problem = f"`plas up` has rejected its settings: {error}"
+            self._supervisor.publish_config_status(ConfigStatus(problem))
             raise
-        self._supervisor.publish_problem("")
+        self._supervisor.publish_config_status(ConfigStatus("", cluster.restart_error or ""))
         errors: list[str] = []
 
         def has_ended(client: httpx.Client) -> bool:

@@ -18,10 +18,11 @@ from plas.deploy.data_directory import (
     write_json,
 )
 from plas.launcher.log_forwarding import LogForwarder
+from plas.protocol.statistics import ConfigStatus
 from plas.runtime.children import PLAS_COMMAND, spawn_child
 from plas.runtime.config import ConfigError
 from plas.runtime.huge_pages import GLIBC_ENVIRONMENT
-from plas.runtime.reload import STATUS_FILE_VARIABLE, SUPERVISOR_PROBLEM_FILE, read_reload_status
+from plas.runtime.reload import STATUS_FILE_VARIABLE, SUPERVISOR_STATUS_FILE, read_reload_status
 
 STOP_TIMEOUT_S = 10.0
 DRAIN_TIMEOUT_S = 150.0
@@ -196,11 +197,11 @@ class Supervisor:
     def _get_log_path(self, spec: ProcessSpec) -> Path:
         return self._data_dir / "logs" / f"{spec.name}.log"
 
-    def publish_problem(self, problem: str) -> None:
-        """Make the schedulers report `problem` to `plas status`, until an empty one replaces it."""
-        path = self._data_dir / RELOAD_SUBDIRECTORY / SUPERVISOR_PROBLEM_FILE
+    def publish_config_status(self, status: ConfigStatus) -> None:
+        """Make the schedulers report `status` to `plas status`, until the next call."""
+        path = self._data_dir / RELOAD_SUBDIRECTORY / SUPERVISOR_STATUS_FILE
         with suppress(OSError):
-            path.write_text(problem, errors="replace") if problem else path.unlink()
+            path.unlink() if status == ConfigStatus() else write_json(path, status)
 
     def _get_status_path(self, spec: ProcessSpec) -> Path:
         return self._data_dir / RELOAD_SUBDIRECTORY / f"{spec.name}.json"

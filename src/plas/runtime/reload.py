@@ -40,8 +40,8 @@ RESTART_KEYS = (
 """Keys of the configuration that a running process cannot change."""
 STATUS_FILE_VARIABLE = "PLAS_RELOAD_STATUS_FILE"
 """A supervisor sets it to the path at which its child must write its `ReloadStatus`."""
-SUPERVISOR_PROBLEM_FILE = "rejection.txt"
-"""Beside that path, it exists while the supervisor has rejected its own settings file."""
+SUPERVISOR_STATUS_FILE = "supervisor.status"
+"""Beside that path, it holds the `ConfigStatus` of the supervisor's settings, if not empty."""
 MAX_PROBLEM_LENGTH = 400
 """Each ping repeats the text."""
 CERTIFICATE_CHECK_INTERVAL_S = 60.0
@@ -135,7 +135,7 @@ def start_reloading(
     initial one passes. A gateway's host is None: its clients can use any name and authority.
 
     `on_status` gets each change of what the process has not applied, for `plas status`. A
-    scheduler also reports an ignored `retention_s`, and a file that its supervisor has rejected.
+    scheduler also reports an ignored `retention_s`, and what its supervisor has not applied.
     """
     hosts = [None, *filter(None, own_hosts)] if own_hosts else []
     verified_hosts = [h for h in hosts if config.tls and is_certificate_valid(config.tls, h)]
@@ -145,18 +145,19 @@ def start_reloading(
     lock = asyncio.Lock()
     watcher = FileWatcher(config_path)
     watcher.add_tls_files(config.tls)
-    reload_problem = supervisor_problem = pending_change = ""
+    reload_problem, pending_change, supervisor_status = "", "", ConfigStatus()
     # Without a reload, the process keeps presenting this one after its file has been renewed.
     loaded_certificate = read_certificate(config.tls) if config.tls and own_hosts else b""
 
     def publish_config_status() -> None:
-        problem = reload_problem or supervisor_problem
+        problem = reload_problem or supervisor_status.problem
         if config.tls and own_hosts and not problem:
             try:
                 check_validity_period(config.tls.certificate_file, loaded_certificate)
             except ConfigError as error:
                 problem = str(error)
-        on_status(ConfigStatus(problem[:MAX_PROBLEM_LENGTH], pending_change))
+        change = pending_change or supervisor_status.pending_change
+        on_status(ConfigStatus(problem[:MAX_PROBLEM_LENGTH], change))
 
     def poll_certificate() -> None:
         """Open connections outlast their certificate, so nothing else shows its expiry."""
@@ -164,12 +165,12 @@ def start_reloading(
         publish_config_status()
 
     def poll_supervisor(path: Path) -> None:
-        nonlocal supervisor_problem
+        nonlocal supervisor_status
         loop.call_later(compute_aligned_delay_s(POLL_INTERVAL_S), poll_supervisor, path)
-        previous_problem, supervisor_problem = supervisor_problem, ""
+        previous_status, supervisor_status = supervisor_status, ConfigStatus()
         with suppress(OSError):
-            supervisor_problem = path.read_text(errors="replace")
-        if supervisor_problem != previous_problem:
+            supervisor_status = msgspec.json.decode(path.read_bytes(), type=ConfigStatus)
+        if supervisor_status != previous_status:
             publish_config_status()
 
     def renew_tls(tls: TlsSettings) -> None:
@@ -254,7 +255,7 @@ def start_reloading(
     else:
         publish_config_status()
     if is_scheduler and (status_path := os.environ.get(STATUS_FILE_VARIABLE)):
-        poll_supervisor(Path(status_path).with_name(SUPERVISOR_PROBLEM_FILE))
+        poll_supervisor(Path(status_path).with_name(SUPERVISOR_STATUS_FILE))
     # A supervisor watches the files itself, and validates them before it sends SIGHUP.
     if config.watch_files and STATUS_FILE_VARIABLE not in os.environ:
         loop.call_later(POLL_INTERVAL_S, poll_files)
