@@ -57,6 +57,11 @@ a new one, so no protocol is right in both, and plas runs the call again. That l
 - a gateway that fails between its answer to the probe and its write, which is one round trip and was up to 2.25 s.
 
 A scheduler that fails between a result's commit and its send leaves that knowledge only in the gateway. The gateway resends the request
-or repeats its report of the request's end until an owner has lasted for 10 s, so the result is lost to a retry only if the gateway fails too. Logging each send would close that,
-for a second commit before every reply; that was not tried. A result that a retry has claimed stays in the log under the retry's own ID
+or repeats its report of the request's end until an owner has lasted for 10 s, so the result is lost to a retry only if the gateway fails too.
+A result that a retry has claimed stays in the log under the retry's own ID
 until it has left, so the retry's resend finds it after a takeover.
+
+A prototype logged each result as unsent, and removed that mark in a second commit between the probe's answer and the send. A retry then joined a
+result that a failed owner had withheld from a stopped gateway, a window of up to 1 s. But an owner that fails just before the send and one that fails
+just after it still leave the same log, so for a gateway that fails later the window only shrinks by one round trip. Every call without an ID
+paid for it: one at a time on SQLite, the median latency was 36.5, 24.6 and 21.0 ms, against 33.3, 20.7 and 18.4 ms in simultaneous runs. It was not kept.
