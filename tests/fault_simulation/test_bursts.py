@@ -32,10 +32,8 @@ def test_each_event_of_a_host_stays_below_the_ceiling_in_a_burst_under_faults(se
     assert ServerBurstScenario(seed).run()["backup"] > 0
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-def test_fleet_simulation_catches_a_host_that_handles_its_backlog_in_one_event(monkeypatch, seed):
-    monkeypatch.setattr("plas.protocol.rpc.MAX_RECEIVE_S", math.inf)
-    monkeypatch.setattr("plas.protocol.outbox.TARGET_FRAME_BYTES", 1 << 30)
+@pytest.fixture
+def slow_dispatches(monkeypatch):
     add_attempt = ServerEngine._add_attempt
 
     def add_attempt_slowly(*arguments):
@@ -43,5 +41,18 @@ def test_fleet_simulation_catches_a_host_that_handles_its_backlog_in_one_event(m
         add_attempt(*arguments)
 
     monkeypatch.setattr(ServerEngine, "_add_attempt", add_attempt_slowly)
+
+
+@pytest.mark.usefixtures("slow_dispatches")
+@pytest.mark.parametrize("seed", SEEDS)
+def test_host_divides_a_backlog_of_slow_dispatches_among_events(seed):
+    ServerBurstScenario(seed).run()
+
+
+@pytest.mark.usefixtures("slow_dispatches")
+@pytest.mark.parametrize("seed", SEEDS)
+def test_fleet_simulation_catches_a_host_that_handles_its_backlog_in_one_event(monkeypatch, seed):
+    monkeypatch.setattr("plas.protocol.rpc.MAX_RECEIVE_S", math.inf)
+    monkeypatch.setattr("plas.protocol.outbox.TARGET_FRAME_BYTES", 1 << 30)
     with pytest.raises(AssertionError, match="work: an event of engine"):
         ServerBurstScenario(seed).run()
