@@ -32,10 +32,23 @@ The stream that takes the last slot is known only once the next request waits, a
 The count of decoding streams is no proof, because the host can read a new stream's first token before an old one's end. Only
 the load report's count is. A generic server has neither that nor `ignore_eos`, so it still needs `--server-concurrency`.
 
+Probes first had the lowest priority. Beside four clients with prompts of 50,000 tokens they starved, and a server with 256 slots
+kept about 10: streams waited up to 60 s, instead of 4 s. They now have the highest, unless the cache is over 90% full, because vLLM
+preempts only for cache space. A queue shows no limit while the cache grows by prefills.
+
 ## Small servers
 
 A reserve takes a quarter of 4 slots, which is llama.cpp's default, a third of 3 and half of 2. It gains nothing if all calls
 are one tenant's long streams, as with coding agents. Servers with up to 3 slots therefore have none, and only publish the bound earlier.
+
+The slot cannot be lent while no other call waits, because the loan would last for a whole output. These ways around that were
+considered, and not tried:
+
+| Option | Drawback |
+|---|---|
+| Open the reserve after a period with only one tenant's long streams | The next other call waits for a whole output, which the reserve exists to prevent |
+| Run a further stream there, and withhold its output until another ends | Each other call aborts it, so a healthy call runs again and is charged its whole grant |
+| Count a stream within 1,024 tokens of its `max_tokens` as short | Agents' outputs end far below their limits, so only benchmarks gain |
 
 ## Cost
 

@@ -6,7 +6,7 @@
 
 **Cause.** Such a request shows no token, so all of its work counted only as an upper bound.
 
-**Fix.** The decode steps between load reports that show every request running count as its work, up to what its age allows.
+**Fix.** The decode steps between load reports that show every request running, and no queue, count as its work, up to what its age allows.
 That figure is billed too, so it omits the prefill, which a cache can have saved. Without load reports nothing is known.
 
 **Cost.** None. The charge is unchanged.

@@ -41,18 +41,19 @@ def test_cancelled_unstreamed_request_reports_an_upper_bound_of_its_work():
 
 
 def test_aborted_unstreamed_request_reports_the_decodes_that_load_reports_have_shown():
-    def abort_request(running_count):
+    def abort_request(running_count, waiting_count):
         harness = Harness()
         harness.dispatch_call(0, is_streaming=False)
         tracker = LoadTracker(harness.engine.requests)
         for second in range(1, 6):  # The counter includes 400 tokens of earlier requests.
             harness.advance_time(1)
-            load = ServerLoad(running_count, 1 - running_count, 400 + 50 * second)
+            load = ServerLoad(running_count, waiting_count, 400 + 50 * second)
             tracker.record_load(load, harness.now)
         harness.engine.handle_command(Abort(0, 0), harness.now)
         result = harness.get_result(0)
         return result.service_us, result.service_us + result.unconfirmed_service_us
 
-    queued_us, charge_us = abort_request(running_count=0)
+    queued_us, charge_us = abort_request(0, 1)
     assert queued_us == 0
-    assert abort_request(running_count=1) == (compute_call_service_us(10, 10, 200), charge_us)
+    assert abort_request(4, 1) == (0, charge_us)  # It waits behind another client's requests.
+    assert abort_request(1, 0) == (compute_call_service_us(10, 10, 200), charge_us)

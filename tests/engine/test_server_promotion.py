@@ -72,6 +72,14 @@ def test_unstreamed_request_that_the_load_reports_show_running_changes_no_priori
     assert set(run_promoted_calls(harness, 20)) == {0}
 
 
+def test_unstreamed_request_behind_the_requests_of_another_client_is_not_passed():
+    harness = Harness(max_num_seqs=256, priority_sign=1)
+    harness.dispatch_call(0, 10**6, is_streaming=False, sampling=LONG)
+    harness.advance_time(THRESHOLD_S - 5)
+    LoadTracker(harness.engine.requests).record_load(ServerLoad(4, 1, 100), harness.now)
+    assert max(run_promoted_calls(harness, 20)) > 0
+
+
 def start_returned_call():
     """Call 1 returns to its shard, while call 6 has been promoted later and still waits."""
     harness = Harness(max_num_seqs=1)

@@ -6,6 +6,7 @@ from contextlib import closing
 
 import pytest
 
+from plas.engine.adapter.canary import CANARY_RANK
 from plas.engine.adapter.chunks import Choice, Chunk, Delta, Usage
 from plas.engine.adapter.client import ServerError
 from plas.engine.adapter.slot_probe import MAX_RETRY_DELAY_S, PROBE_TOKENS
@@ -24,19 +25,29 @@ class SlottedServer(VirtualServer):
         self.running_limits, self.sent_limits = [], []
         """The `max_tokens` of each request."""
         self.waiting_count = self.token_count = 0
+        self.probe_priorities = set()
+        self.is_delayed = lambda _priority: False
+        """Whether a request waits although a slot is free."""
+        self.get_cache_usage = lambda: 0.0
+        self.replica_count = 1
+        """A load report covers one of them."""
         super().__init__("vllm", **{"max_num_seqs": None} | fields)
         self.report_load = lambda: (
-            f"vllm:num_requests_running {len(self.running_limits)}\n"
+            f"vllm:num_requests_running {len(self.running_limits) // self.replica_count}\n"
             f"vllm:num_requests_waiting {self.waiting_count}\n"
             f"vllm:generation_tokens_total {self.token_count}\n"
+            f"vllm:kv_cache_usage_perc {self.get_cache_usage()}\n"
         )
 
     async def stream_completion(self, body, on_chunk, *_arguments):
-        max_tokens = json.loads(body if isinstance(body, bytes) else b"".join(body))["max_tokens"]
+        body = json.loads(body if isinstance(body, bytes) else b"".join(body))
+        max_tokens, priority = body["max_tokens"], body.get("priority", 0)
+        if max_tokens == PROBE_TOKENS:
+            self.probe_priorities.add(priority)
         self.sent_limits.append(max_tokens)
         self.waiting_count += 1
         try:
-            while len(self.running_limits) >= self.slot_count:
+            while len(self.running_limits) >= self.slot_count or self.is_delayed(priority):
                 if self.rejects_requests:
                     raise ServerError("HTTP 503", 503)
                 await asyncio.sleep(TICK_S)
@@ -99,6 +110,53 @@ def test_measurement_rises_after_a_temporary_queue():
         assert not server.list_statuses()[-1].excluded_tenants
         server.start_streams(10, first_id=10)
         assert server.running_limits == [LONG_TOKENS] * 15
+
+
+def test_probes_pass_the_prefills_that_keep_a_queue_busy():
+    with closing(SlottedServer(256, priority_sign=1)) as server:
+        server.is_delayed = lambda priority: priority == CANARY_RANK
+        server.start_streams(20)
+        assert server.running_limits == [LONG_TOKENS] * 20
+
+
+def test_probes_have_the_lowest_priority_beside_a_full_cache():
+    with closing(SlottedServer(256, priority_sign=1)) as server:
+        server.get_cache_usage = lambda: 0.95
+        server.start_streams(20)
+        assert server.probe_priorities == {CANARY_RANK}
+
+
+def test_queue_behind_prefills_is_not_taken_for_a_limit():
+    with closing(SlottedServer(256)) as server:
+        server.start_streams(4)
+        server.is_delayed = lambda _priority: True
+        server.get_cache_usage = lambda: server.now % 4 / 8
+        server.start_streams(6, first_id=10)
+        server.run_for(15)
+        assert not any(item.excluded_tenants for item in server.list_statuses())
+        server.is_delayed = lambda _priority: False
+        server.start_streams(3, first_id=20)  # They replace those that returned to the shard.
+        assert server.running_limits == [LONG_TOKENS] * 10
+
+
+def test_measurement_rises_as_soon_as_a_full_cache_has_space():
+    with closing(SlottedServer(6)) as server:
+        server.get_cache_usage = lambda: 0.99
+        server.start_streams(6)
+        server.run_for(1.5 * MAX_RETRY_DELAY_S)
+        assert server.list_statuses()[-1].excluded_tenants
+        server.slot_count, server.get_cache_usage = 64, lambda: 0.5
+        server.run_for(3)
+        assert not server.list_statuses()[-1].excluded_tenants
+
+
+@pytest.mark.parametrize("replica_count", [2, 3])
+def test_report_of_one_replica_holds_no_stream(replica_count):
+    with closing(SlottedServer(256)) as server:
+        server.replica_count = replica_count
+        for attempt_id in range(40):
+            server.start_streams(1, first_id=attempt_id)
+            assert server.running_limits.count(LONG_TOKENS) == attempt_id + 1
 
 
 def test_reserve_survives_a_short_outage_of_the_load_reports():

@@ -16,8 +16,6 @@ CONFIRMATION_INTERVAL_S = 5.0
 """Model seconds between the polls that show that open requests are still running."""
 MAX_STEPS_PER_POLL = 500
 """The first report, or that of another replica, shows a counter's whole value as new tokens."""
-VLLM_BLOCK_TOKENS = 16
-"""A decoding request takes its cache space in blocks of this default size."""
 
 
 class _Sample(msgspec.Struct):
@@ -74,7 +72,8 @@ class LoadTracker:
             # The counter has also advanced for the requests that have ended since the last poll.
             batch_size = max(load.running_count, previous.running_count)
             step_count = min(new_tokens, MAX_STEPS_PER_POLL * batch_size) / batch_size
-            self._requests.confirm_running(step_count, now)
+            has_queue = bool(load.waiting_count or previous.waiting_count)
+            self._requests.confirm_running(step_count, now, has_queue=has_queue)
         self._record_activity(load, has_worked, new_tokens, now)
         self._adjust_slots(sample)
         return self._measure_step_s(sample) if new_tokens else None
@@ -106,7 +105,10 @@ class LoadTracker:
     def _is_prefilling(self) -> bool:
         """Return whether prefills can explain the queue in all of the `_queued` samples."""
         requests, (first, *_, last) = self._requests, self._queued
-        token_counts = [self._count_prefill_tokens(*pair) for pair in pairwise(self._queued)]
+        token_counts = [
+            end.load.count_prefill_tokens(start.load, requests.cache_tokens)
+            for start, end in pairwise(self._queued)
+        ]
         # A full server starts a prefill only after the end of a request.
         if any(token_counts[-2:]) and requests.ended_at < first.time:
             return True
@@ -120,15 +122,6 @@ class LoadTracker:
         if oldest is not None and last.load.running_count > requests.count_decoding():
             predicted_s += requests.predict_prefill_s(oldest) + oldest.miss_s
         return 2 * max(reported_s, predicted_s) >= last.time - first.time
-
-    def _count_prefill_tokens(self, start: _Sample, end: _Sample) -> int:
-        """Return a lower bound for the interval. On vLLM, it is the growth beyond the outputs."""
-        before, after = start.load, end.load
-        new_ppm = after.used_cache_ppm - before.used_cache_ppm
-        decode_tokens = abs(after.output_tokens - before.output_tokens)
-        decode_tokens += VLLM_BLOCK_TOKENS * abs(after.running_count)
-        grown_tokens = new_ppm * self._requests.cache_tokens // 1_000_000 - decode_tokens
-        return max(after.prefill_tokens - before.prefill_tokens, grown_tokens, 0)
 
     def _confirm_requests(self, load: ServerLoad, has_worked: bool, now: float) -> None:
         """Attribute a deficit in the count to the requests that were new when it appeared."""

@@ -80,7 +80,7 @@ class OpenRequest(msgspec.Struct, eq=False, gc=False):
     reported_step_count: float = 0.0
     """The decode steps that they have shown at such times."""
     confirmed_step_count: float = 0.0
-    """The part after the first such time, which excludes any step before it was sent."""
+    """The part without a queue and after the first such time, so that none precedes its start."""
     unread_at: float = -math.inf
     """The latest time at which its response waited for the host. Its timeouts count from then."""
     is_counted: bool = False
@@ -380,12 +380,18 @@ class OpenRequests:
             if attempt_id not in missing_ids:
                 request.confirmed_at = now
 
-    def confirm_running(self, step_count: float, now: float) -> None:
-        """Another client's request can be counted for a hung one, so its output limit applies."""
+    def confirm_running(self, step_count: float, now: float, *, has_queue: bool) -> None:
+        """Another client's request can be counted for a hung one, so its output limit applies.
+
+        With `has_queue`, it can also be counted for one that waits.
+        """
         for request in self.by_attempt.values():
             request.reported_step_count += step_count
             if request.reported_step_count <= request.attempt.count_max_output_tokens():
-                request.confirmed_step_count += step_count if request.running_at > -math.inf else 0
+                if not has_queue:
+                    request.attempt.dequeued_at = now
+                    is_whole_interval = request.running_at > -math.inf
+                    request.confirmed_step_count += step_count if is_whole_interval else 0
                 request.running_at = now
 
     def bound_output_s(self, attempts: Collection[Attempt]) -> float:

@@ -68,8 +68,8 @@ class OverdueRequests:
     def _is_overdue(self, request: OpenRequest, now: float) -> bool:
         """A server that lacks cache also puts a started request back into its queue."""
         attempt = request.attempt
-        seen_at = max(attempt.clock.progressed_at, attempt.dequeued_at, request.running_at)
-        return now >= self._compute_due_time(request, max(seen_at, request.unread_at))
+        seen_at = max(attempt.clock.progressed_at, attempt.dequeued_at, request.unread_at)
+        return now >= self._compute_due_time(request, seen_at)
 
     def _compute_due_time(self, request: OpenRequest, wait_started_at: float) -> float:
         return compute_return_time(wait_started_at, request.sent_at, self._threshold_s)

@@ -5,6 +5,8 @@ import msgspec
 from plas.engine.adapter.server_info import MAX_SLOT_COUNT
 
 MAX_TOTAL = 1 << 63
+VLLM_BLOCK_TOKENS = 16
+"""A decoding request takes its cache space in blocks of this default size."""
 
 
 class ServerLoad(msgspec.Struct, frozen=True):
@@ -33,6 +35,14 @@ class ServerLoad(msgspec.Struct, frozen=True):
 
     def count_used_tokens(self, cache_tokens: int) -> int:
         return self.used_tokens or self.used_cache_ppm * cache_tokens // 1_000_000
+
+    def count_prefill_tokens(self, earlier: "ServerLoad", cache_tokens: int) -> int:
+        """Return a lower bound since `earlier`. On vLLM, it is the growth beyond the outputs."""
+        new_ppm = self.used_cache_ppm - earlier.used_cache_ppm
+        decode_tokens = abs(self.output_tokens - earlier.output_tokens)
+        decode_tokens += VLLM_BLOCK_TOKENS * abs(self.running_count)
+        grown_tokens = new_ppm * cache_tokens // 1_000_000 - decode_tokens
+        return max(self.prefill_tokens - earlier.prefill_tokens, grown_tokens, 0)
 
     def get_work_counts(self) -> tuple[int, ...]:
         cache_counts = self.used_cache_ppm, self.used_tokens

@@ -17,6 +17,7 @@ from plas.engine.adapter.gauges import fetch_load
 from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.reserve import Measurement, count_reserved_slots
 from plas.engine.adapter.server_info import ServerInfo
+from plas.engine.adapter.server_load import ServerLoad
 from plas.engine.host.server import EngineHost
 
 HEADROOM_RATIO = 1.5
@@ -26,27 +27,45 @@ PROBE_TOKENS = 4096
 """The output limit of a probe, which is aborted at the end of its round."""
 POLL_INTERVAL_S = 0.25
 QUEUED_S = 1.0
-"""Wall seconds in which no further probe has started, after which a queue shows a full server."""
+"""Wall seconds without a prefill or a probe's start, after which a queue shows a full server."""
+MAX_QUEUED_S = 30.0
+"""The same limit beside prefills, so that held streams can move and the bound includes them."""
+MAX_USED_CACHE_PPM = 900_000
+"""With more in use, probes can wait for cache space, or make the server preempt a call."""
+MIN_REPORTED_SHARE = 0.75
+"""A load report with a smaller share of the started streams is late, or of one replica."""
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 1.0, 60.0
 MAX_FAILED_ROUND_COUNT = 3
 """A measured server keeps its reserve through this many rounds in a row without a result."""
 
 
-class _Round:
-    """Concurrent probes at the lowest priority."""
+def _is_congested(load: ServerLoad, queued_probe_count: int) -> bool:
+    """Return whether other requests or a full cache can keep a probe from a free slot."""
+    return load.waiting_count > queued_probe_count or load.used_cache_ppm > MAX_USED_CACHE_PPM
 
-    def __init__(self, client: ServerClient, info: ServerInfo, probe_count: int) -> None:
+
+class _Round:
+    """Concurrent probes. At the lowest priority, they would wait as long as any prefill does."""
+
+    def __init__(
+        self, client: ServerClient, info: ServerInfo, probe_count: int, load: ServerLoad
+    ) -> None:
+        self.load = load
+        """The latest report."""
         self.unstarted_count = probe_count
         self.running_count = 0
         self.measured_count = 0
         """The most running requests in a load report."""
         self.is_rejected = self.has_failed = False
+        self.is_underreported = False
+        """The load reports have omitted started requests for `QUEUED_S`."""
         self.changed_at = asyncio.get_running_loop().time()
         self.is_started = asyncio.Event()
         self._client = client
         conversation = build_probe_conversation(info)
         max_tokens = min(PROBE_TOKENS, (info.context_tokens or 2 * PROBE_TOKENS) // 2)
-        request = Request(conversation, max_tokens, ignore_eos=True, rank=CANARY_RANK)
+        rank = CANARY_RANK if load.used_cache_ppm > MAX_USED_CACHE_PPM else 0
+        request = Request(conversation, max_tokens, ignore_eos=True, rank=rank)
         self._body = encode_request(request, info, None)
         self._is_text_completion = conversation.text_prompt is not None
 
@@ -71,6 +90,9 @@ class _Round:
                 return
         self.has_failed = True  # It has ended before the load report could count it.
         self.is_started.set()
+
+    def is_congested(self) -> bool:
+        return _is_congested(self.load, self.unstarted_count)
 
     def _remove_unstarted_probe(self) -> None:
         self.unstarted_count -= 1
@@ -101,18 +123,35 @@ class SlotProbe:
             self._is_requested.clear()
             await self._wait_for_usable_server()
             earlier_count = reserve.measured_count
-            measurement, slot_count = await self._run_round()
+            measurement, probes = await self._run_round()
             failed_count = failed_count + 1 if measurement == "none" else 0
-            if not (earlier_count and 0 < failed_count <= MAX_FAILED_ROUND_COUNT):
+            is_kept = earlier_count and 0 < failed_count <= MAX_FAILED_ROUND_COUNT
+            # Behind a load balancer, a partial measurement would hold streams for further rounds.
+            if probes and probes.is_underreported and reserve.measurement != "complete":
+                is_kept = False
+            if not is_kept:
+                slot_count = probes.measured_count if probes else 0
                 update = partial(self._apply_measurement, measurement, slot_count)
                 self._host.update_engine(engine, update)
             has_risen = reserve.measured_count > earlier_count
             if has_risen:
                 delay_s = MIN_RETRY_DELAY_S
-            if measurement != "partial" or not has_risen:
-                # Streams wait for a partial measurement, which can miss requests in transit.
-                await asyncio.sleep(delay_s / 10 if measurement == "partial" else delay_s)
-                delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
+            if measurement == "partial" and has_risen:
+                continue
+            if measurement == "partial":  # It can miss requests in transit, and streams wait.
+                await asyncio.sleep(delay_s / 10)
+            elif measurement == "complete" and probes and probes.is_congested():
+                await self._wait_for_congestion_end(delay_s)
+            else:
+                await asyncio.sleep(delay_s)
+            delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
+
+    async def _wait_for_congestion_end(self, timeout_s: float) -> None:
+        for _ in range(int(timeout_s / MIN_RETRY_DELAY_S)):
+            await asyncio.sleep(MIN_RETRY_DELAY_S)
+            load = await fetch_load(self._client, "vllm", 0)
+            if load is not None and not _is_congested(load, 0):
+                return
 
     async def _wait_for_usable_server(self) -> None:
         engine, clock = self._engine, self._host.clock
@@ -135,40 +174,56 @@ class SlotProbe:
         slot_count = stream_count + max(count_reserved_slots(stream_count), 1)
         return max(slot_count, self._reserve.measured_count + 1)
 
-    async def _run_round(self) -> tuple[Measurement, int]:
-        if await fetch_load(self._client, "vllm", 0) is None:
-            return "none", 0
-        probes = _Round(self._client, self._info, probe_count := self._count_probes())
+    def _count_started_streams(self) -> int:
+        requests = self._engine.requests.by_attempt.values()
+        return sum(not item.is_opaque and item.first_step is not None for item in requests)
+
+    async def _run_round(self) -> tuple[Measurement, _Round | None]:
+        if (load := await fetch_load(self._client, "vllm", 0)) is None:
+            return "none", None
+        probes = _Round(self._client, self._info, probe_count := self._count_probes(), load)
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(probes.send_probe()) for _ in range(probe_count)]
             measurement = await self._follow_round(probes)
             for task in tasks:
                 task.cancel()
-        return measurement, probes.measured_count
+        return measurement, probes
 
     async def _follow_round(self, probes: _Round) -> Measurement:
         """Poll the load until enough probes run or the others are queued."""
-        loop = asyncio.get_running_loop()
+        loop, requests = asyncio.get_running_loop(), self._engine.requests
+        prefilled_at = reported_at = loop.time()
         while True:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(probes.is_started.wait(), POLL_INTERVAL_S)
             running_count, unstarted_count = probes.running_count, probes.unstarted_count
-            unchanged_s = loop.time() - probes.changed_at
+            started_count = running_count + self._count_started_streams()
+            polled_at, changed_at = loop.time(), probes.changed_at
             load = await fetch_load(self._client, "vllm", 0)
             if load is None or probes.has_failed:
                 return "none"
+            if load.count_prefill_tokens(probes.load, requests.cache_tokens):
+                prefilled_at = polled_at
+            queued_s = polled_at - max(changed_at, prefilled_at)
+            probes.load = load
             probes.measured_count = max(probes.measured_count, load.running_count)
-            if load.running_count < running_count:  # The report is late, or of another replica.
-                if unchanged_s >= QUEUED_S:
+            # A stream that the server has preempted counts as waiting.
+            reported_count = load.running_count + max(load.waiting_count - unstarted_count, 0)
+            is_underreported = reported_count < MIN_REPORTED_SHARE * started_count
+            if is_underreported or load.running_count < running_count:
+                if polled_at - reported_at >= QUEUED_S:
+                    probes.is_underreported = True
                     return "none"
                 await asyncio.sleep(POLL_INTERVAL_S)
-            elif probes.measured_count >= self._count_needed_slots():
+                continue
+            reported_at = loop.time()
+            if probes.measured_count >= self._count_needed_slots():
                 return "partial"
-            elif not unstarted_count:
+            if not unstarted_count:
                 return "complete" if probes.is_rejected else "partial"
-            elif unchanged_s >= CANARY_TIMEOUT_S:
+            if queued_s >= CANARY_TIMEOUT_S or polled_at - changed_at >= MAX_QUEUED_S:
                 return "complete" if load.waiting_count else "none"
-            elif unchanged_s >= QUEUED_S and load.waiting_count >= unstarted_count:
-                can_follow_prefill = not running_count and self._engine.requests.prefilling
-                if not can_follow_prefill:
-                    return "complete"
+            can_follow_prefill = not running_count and requests.prefilling
+            is_queued = queued_s >= QUEUED_S and load.waiting_count >= unstarted_count
+            if is_queued and not can_follow_prefill:
+                return "complete"
