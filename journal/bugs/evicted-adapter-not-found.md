@@ -9,11 +9,14 @@
 **Fix.** An adapter that disappears while the server holds its maximum stays a variant. Without `/server_info`, the maximum is the
 previous count. Its requests name `MODEL:ADAPTER`, for which the base model never answers. It is removed when the server rejects
 a test request for it, or lists no adapter. Testing each name that disappears would reload it, and evict the next one for ever.
-No route lists the evicted adapters, so the enrolment of a full server requests an unknown one, whose rejection names them all.
 
-**Cost.** An unloaded adapter counts as evicted if another takes its place at once, or if the server is full at a later enrolment.
-SGLang itself reloads such an adapter too. The rejection's wording is from SGLang's source, and is tested only with a mock.
+**Cost.** An adapter that is unloaded just as another takes its place counts as evicted.
 
-**Tests.** tests/engine/test_evicted_variants.py, `test_full_sglang_reveals_the_adapters_that_it_has_evicted` in
-tests/engine/test_discovery.py, and `test_adapter_that_sglang_has_evicted_runs_until_the_server_rejects_it` in
+**Limit.** No route lists the evicted adapters, so a host that starts later does not know them.
+
+**Tried and reverted.** SGLang's rejection of an unknown adapter names all that it has had, so an enrolment of a full server took those for evicted.
+A model testing that change showed that they include the unloaded ones. After a host's restart, an adapter that had moved to another model then
+answered 16 of 16 calls from its old one, which is worse than a 404.
+
+**Tests.** tests/engine/test_evicted_variants.py, and `test_adapter_that_sglang_has_evicted_runs_until_the_server_rejects_it` in
 tests/models/test_variants.py.

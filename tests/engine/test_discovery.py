@@ -177,17 +177,6 @@ def test_adapter_is_requested_in_the_form_of_its_server(server, owner, expected)
     assert run_discovery(server).variants == expected
 
 
-@pytest.mark.parametrize("max_adapter_count", [1, 2, None])
-def test_full_sglang_reveals_the_adapters_that_it_has_evicted(server, max_adapter_count):
-    names = ["sql", *(f"evicted-{index}" for index in range(100))]
-    server.model["owned_by"], server.adapters = "sglang", [{"id": "sql", "parent": "mock"}]
-    server.documents["/server_info"] = json.dumps({"max_host_loras": max_adapter_count})
-    server.is_valid = lambda body: body["model"] == "mock"
-    server.validation_error = 400, f"unknown\nAll loaded adapters: {dict.fromkeys(names).keys()}."
-    expected = names if max_adapter_count == 1 else ["sql"]
-    assert set(run_discovery(server).variants.values()) == {f"mock:{name}" for name in expected}
-
-
 @pytest.mark.parametrize(("cache_tokens", "expected"), [(4096, 4090), (32_768, 8192)])
 def test_context_of_sglang_is_limited_by_its_cache(server, cache_tokens, expected):
     server.model |= {"owned_by": "sglang", "max_model_len": 8192}

@@ -6,7 +6,7 @@ import pytest
 
 from plas.engine.adapter.discovery import Model
 from plas.engine.adapter.server_info import ServerInfo
-from plas.engine.adapter.variants import update_variants
+from plas.engine.adapter.variants import restore_evicted_variants, update_variants
 
 
 def apply_listings(listings, kind="sglang", max_adapter_count=None):
@@ -38,3 +38,9 @@ def test_adapter_stays_only_if_it_has_left_a_full_server(
     listings, kind, max_adapter_count, expected
 ):
     assert list_adapters(apply_listings(listings, kind, max_adapter_count)) == expected
+
+
+def test_evicted_adapter_outlasts_an_enrolment():
+    info = apply_listings(["bc"], max_adapter_count=2)
+    restore_evicted_variants(info, apply_listings(["ab", "bc"], max_adapter_count=2))
+    assert (list_adapters(info), info.variants["a"]) == ("abc", "base:a")

@@ -2,15 +2,11 @@
 
 import json
 
-from msgspec.structs import replace
-
-from plas.protocol.engines import EngineStatus
 from plas.scheduler.state.retries import OUTAGE_CALL_COUNT
 from tests.balancing.test_balancer import build_fleet
 from tests.engine.test_discovery import run_discovery
-from tests.known_issues.marks import check_promise, mark_open_bug, parametrize_trigger
+from tests.known_issues.marks import check_promise, mark_open_bug
 from tests.scheduler.test_retry_limits import run_with_errors
-from tests.scheduler.test_variants import build_two_models
 
 
 @mark_open_bug("a call's 16th error is final, even if all other calls fail too")
@@ -35,17 +31,12 @@ def test_shard_borrows_a_server_with_both_the_adapter_and_a_tool_parser():
         assert fleet.engines["engine-2"] in fleet.list_engines((0, 0))
 
 
-@parametrize_trigger("is_full", "an enrolment takes each adapter that SGLang has had for evicted")
-def test_adapter_that_sglang_has_unloaded_stays_on_its_new_model(server, build_harness, is_full):
+@mark_open_bug("no route of SGLang tells an evicted adapter from an unloaded one")
+def test_enrolment_finds_an_adapter_that_sglang_has_evicted(server):
     server.model["owned_by"], server.adapters = "sglang", [{"id": "legal", "parent": "mock"}]
-    server.documents["/server_info"] = json.dumps({"max_host_loras": 1 if is_full else 2})
-    server.is_valid = lambda body: body["model"] == "mock"
+    server.documents["/server_info"] = json.dumps({"max_host_loras": 1})
+    server.is_valid = lambda body: body["model"] in ("mock", "mock:legal", "mock:sql")
     server.validation_error = 400, "All loaded adapters: dict_keys(['sql', 'legal'])."
-    harness = build_two_models(build_harness)
-    harness.host.report(EngineStatus(0, 0, 0, 0, spec=replace(harness.host.spec, variants=())))
-    large_host = harness.add_host(model="large", variants=("sql",))
-    harness.advance(10, *harness.hosts.values())
-    harness.add_host(model="small", variants=tuple(run_discovery(server).variants))
-    harness.submit("c0", model_name="sql")
+    variants = run_discovery(server).variants
     with check_promise():
-        assert harness.complete_all() == [large_host.peer]
+        assert "sql" in variants

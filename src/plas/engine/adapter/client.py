@@ -53,7 +53,6 @@ class ServerError(Exception):
 
     def __init__(self, message: str, status: int | None = None, retry_after_s: float = 0.0) -> None:
         super().__init__(message[:MAX_ERROR_CHARACTERS])
-        self.full_message = message
         self.status = status
         self.retry_after_s = retry_after_s
         prefix = UNQUOTED_PREFIX_PATTERN.match(str(self))

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-import re
 import secrets
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
@@ -18,7 +17,7 @@ from plas.engine.adapter.requests import Request, encode_request
 from plas.engine.adapter.server_info import ServerInfo, ServerKind, ServerSettings
 from plas.engine.adapter.template_probe import probe_disabled_thinking_effort, probe_inline_system
 from plas.engine.adapter.token_count import tokenize_with_effort
-from plas.engine.adapter.variants import add_evicted_variants, update_variants
+from plas.engine.adapter.variants import update_variants
 from plas.protocol.capabilities import CHAT_CAPABILITY, TOOLS_CAPABILITY
 from plas.runtime.ports import join_address
 
@@ -177,9 +176,7 @@ async def discover_server(
         metrics = await fetch_optional(client, "/metrics")
         info.cache_tokens = parse_vllm_cache_tokens(metrics)
         info.can_add_variants = not info.cache_tokens or b"vllm:lora_requests_info" in metrics
-    update_variants(info, models := await fetch_models(client))
-    if sum(item.parent is not None for item in models) >= (info.max_adapter_count or math.inf):
-        add_evicted_variants(info, await _list_known_adapters(client, info))
+    update_variants(info, await fetch_models(client))
     info.cache_tokens = settings.cache_tokens or info.cache_tokens
     info.max_num_seqs = settings.concurrency or info.max_num_seqs
     if info.cache_tokens is None:
@@ -359,17 +356,6 @@ async def _inspect_sglang(client: ServerClient, info: ServerInfo) -> None:
         info.record_missing_capability(TOOLS_CAPABILITY, warning)
     info.can_add_variants = bool(document.enable_lora)
     info.max_adapter_count = document.max_host_loras or document.max_loaded_loras or math.inf
-
-
-async def _list_known_adapters(client: ServerClient, info: ServerInfo) -> list[str]:
-    """Only SGLang's rejection of an unknown adapter names the evicted ones."""
-    try:
-        await send_plain_probe(client, info, f"{info.model}:{secrets.token_hex(8)}")
-    except ServerError as error:
-        cause = error.__cause__ if isinstance(error.__cause__, ServerError) else error
-        names = cause.full_message.partition("All loaded adapters: ")[2]
-        return re.findall(r"'([^']+)'", names)
-    return []
 
 
 async def _inspect_llama_cpp(client: ServerClient, info: ServerInfo) -> None:

@@ -16,6 +16,7 @@ from plas.engine.adapter.enrolment import Enrolment
 from plas.engine.adapter.fleet_model import FleetModel
 from plas.engine.adapter.health import PROBE_INTERVAL_S, STALL_TIMEOUT_S, StallError
 from plas.engine.adapter.server_info import ServerInfo, ServerSettings
+from plas.engine.adapter.variants import restore_evicted_variants
 from plas.engine.host.server import DRAIN_POLL_INTERVAL_S, EngineHost
 from plas.protocol.engines import EngineSpec
 from plas.runtime.config import ClusterConfig
@@ -60,6 +61,7 @@ class EngineDriver:
         self._is_target_current = False
         self._enrolment: Enrolment | None = None
         self._is_draining = False
+        self._previous_info: ServerInfo | None = None
 
     def apply_config(self, config: ClusterConfig) -> None:
         self._config = config
@@ -109,7 +111,7 @@ class EngineDriver:
                 self._log_enrolment(info, enrolment.engine.spec)
                 enrolled_at = loop.time()
                 fault = await enrolment.serve()
-                self._enrolment = None
+                self._enrolment, self._previous_info = None, info
                 self._client.pool.close()  # They can lead to a server that has been replaced.
                 if self._is_draining:
                     return
@@ -142,6 +144,7 @@ class EngineDriver:
                 isolates_tenants = bool(self._config.auth.api_keys)
                 info = await discover_server(client, settings, model, isolates_tenants)
                 info.discard_invalid_values()
+                restore_evicted_variants(info, self._previous_info)
                 if fault is not None:
                     await self._confirm_recovery(client, info, fault, loop.time() - started_at)
                 if self._host.is_draining or self._is_draining:

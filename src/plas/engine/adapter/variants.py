@@ -26,13 +26,12 @@ def update_variants(info: ServerInfo, models: Iterable[ListedModel]) -> None:
     _merge_evicted_variants(info, variants)
 
 
-def add_evicted_variants(info: ServerInfo, known_names: Iterable[str]) -> None:
-    """Add those of SGLang's adapters that `info.variants` lacks."""
-    for name in known_names:
-        if name != info.model and name not in info.variants:
-            model = f"{info.model}:{name}"
-            info.variants[name] = info.variants[model] = model
-            info.evicted_variants.add(model)
+def restore_evicted_variants(info: ServerInfo, previous: ServerInfo | None) -> None:
+    """Add those that an earlier enrolment of the server has known."""
+    if previous is not None and (previous.kind, previous.model) == (info.kind, info.model):
+        listed_variants, info.variants = info.variants, previous.variants
+        info.evicted_variants = previous.evicted_variants
+        _merge_evicted_variants(info, listed_variants)
 
 
 def _merge_evicted_variants(info: ServerInfo, listed_variants: dict[str, str]) -> None:
