@@ -80,6 +80,35 @@ that it tests. That was **weaker**: with `_read_flushed_range` returning its fir
 earlier test none of 4. A peer's restartpoint usually ends the state after the first demotion. The test again repeats the demotion until the
 state holds, and now starts that member without its own scan. It passed 8 of 8 runs, and failed 8 of 8 with the mutation.
 
+## Changes in 0.6.0
+
+A model that wrote none of the loosenings reviewed them, and tightened the checks that had missed bugs of 0.5.0.
+
+| Check | Gap | Now | Planted defect |
+|---|---|---|---|
+| `plas check`, P5 | The highest bound during a wait counted | The bound at the call's admission, unless engines are lost | A bound that rises 6 s after it |
+| `plas check`, Rerun | Any outage excused an attempt without a ledger line | Only one that costs an engine | A gateway's outage |
+| `stock_clients`, in CI | It compared neither reruns nor service with the servers' work | A completed run is repeated only after a fault of its host or, without an ID, a lost reply or the agent's own resend. Totals cover the logged runs | The build `server-log`, and `test_server_log.py` |
+| [`promise_check`](experiments/promise_check), Rerun | It skipped calls without an ID, and accepted any fault of the host from 8 s before a run to its retry | The fault must overlap the run or its uncommitted result, and be long enough. A resend must join unless api.md exempts it | Five reruns: without an ID, beside a marked retry, and near an earlier, a later and a short fault |
+| `promise_check`, P3 and P5 | It skipped resent calls without any ID, and took the nearest published bound | The reply names the run. The bound is that before the admission, and at most the manual's | More logged work; a bound that rises, and an excessive one |
+| `promise_check --plant` | It needed a run without a fault near it, which a record can lack | It moves the run past all faults | |
+| `mutations` | One defect could satisfy another's pattern. The starved build passed, since idle engines now take queued calls | Each has its own message. That build also disables this step | |
+| The mixed-traffic simulation | It excused a server's recomputes | It requires them. Its five seeds and 40 others pass | No charge for them, which seed 4 shows |
+
+| Earlier loosening | Verdict |
+|---|---|
+| e9eb919d: a backup during a store's outage has an older state | Correct since bf1ecd92, which requires two members of one cell |
+| c71d64c0: an attempt may be charged its `unreported_us` beyond its ceiling | It allowed a lost attempt more than the shard charged. The [shard was wrong](bugs/lost-attempt-drops-recomputes.md), and both now agree |
+| 804a085f: two crash tests became deterministic | Only such a stream can continue. Each file tests sampled streams again |
+| 61451d70: the cache's warm-up ran on one engine | It also runs on four again, with a prefix that is worth keeping |
+
+Two runs of `promise_check` had 91,477 requests and 210 faults. Three rules were corrected after they had reported a legal history: a restore loses results from its backup on;
+an answer that a client has missed can end its program, so the resend can get 429; a paused server logs an abandoned request after its retry.
+With the final rules both records pass, and the second one shows all 57 planted defects.
+
+Once, a marked retry ran beside its first request, which a partition of its gateway had delayed. The rule takes any fault of that gateway for a lost reply.
+The simulation of one shard still compares only the number of reruns with that of lost attempts. The fleet simulation checks no rerun within a program.
+
 ## Growth with the default settings
 
 No program waited over 616 s, so P5 held. Single calls missed the target `progress_bound_s` of 900 s in two

@@ -89,8 +89,8 @@ The five runs with the final rules, on a busy 32-core VM, had no violation:
 | A gateway that was cut off with its cell started a new program for two follow-ups of diverted programs, and one got 429 | A known issue. The rule exempts it |
 
 Not checked: P5 near its bound, since no wait outside outages exceeded 33 s; the order of the queues, placement and stall targets; power loss and
-wall clock jumps; TLS, proxies, the SDKs and SQLite; a rolling upgrade; real vLLM. The rule for reruns accepts any rerun near a fault of that
-server or host. The clients are closed loops, so an outage lowers the load.
+wall clock jumps; TLS, proxies, the SDKs and SQLite; a rolling upgrade; real vLLM. The rule for reruns accepted any rerun near a fault of that
+server or host, [until 0.6.0](check-strictness.md#changes-in-060). The clients are closed loops, so an outage lowers the load.
 
 ### Where the last features meet
 

@@ -9,7 +9,7 @@ from itertools import pairwise
 from .fleet import MOCK_MODELS, SIMULATED_MODELS
 from .mock_server import build_arguments, build_reasoning, extend_digest, hash_text
 from .record import Index, compute_service_us, get_error_code, get_program_key, is_rejected
-from .reruns import can_start_call, list_causes
+from .reruns import can_start_call, is_overtaken, list_causes
 
 GRANT_US = 250_000
 MAX_BOUND_S = 1013
@@ -427,6 +427,7 @@ class Checker(Index):
             run["outcome"] == "error"
             or self.was_returned(events, run)
             or list_causes(self, run, later["time"])
+            or is_overtaken(self, later, run)
         )
 
     def describe_rerun(self, events, *runs):

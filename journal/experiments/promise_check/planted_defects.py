@@ -109,26 +109,17 @@ class Planter:
         return next(line for line in lines if line["event"] == "start")
 
     def repeat_run(self, delay_s, has_id=True):
-        """Return the reply and the run of a call that now runs again. No fault is near it."""
-        checker = self.checker
-
-        def is_quiet(event):
-            [run] = checker.runs[event["operation"]].values()
-            nodes = (run["server"], checker.hosts[run["server"]], event["gateway"], "")
-            return event["token_count"] >= 100 and not any(
-                fault["node"] in nodes or fault["role"] in ("sch", "db")
-                for fault in checker.faults
-                if fault.get("backup_at", fault["start"]) < event["end"] + 3
-                and event["start"] < fault["end"] + 3
-            )
-
-        reply = self.find_reply(is_quiet, has_id)
+        """Return the reply and the run of a call that now runs again, later than every fault."""
+        checker, offset_s = self.checker, 10**4
+        reply = self.find_reply(lambda event: event["token_count"] >= 100, has_id)
+        [run] = checker.runs[operation := reply["operation"]].values()
+        lines = [line for line in self.record["servers"] if line["operation"] == operation]
+        for item in (run, *lines, *checker.operations[operation]):
+            item |= {key: item[key] + offset_s for key in item.keys() & {"time", "start", "end"}}
         self.record["servers"] += [
-            line | {"run": "second", "time": line["time"] + delay_s}
-            for line in self.record["servers"]
-            if line["operation"] == reply["operation"]
+            line | {"run": "second", "time": line["time"] + delay_s} for line in lines
         ]
-        return reply, *checker.runs[reply["operation"]].values()
+        return reply, run
 
     def repeat_run_near_fault(self, action, offset_s, duration_s):
         """The fault hits the run's host, and starts `offset_s` after the run."""

@@ -49,6 +49,18 @@ def list_causes(index, run, retried_at):
     return causes
 
 
+def is_overtaken(index, run, other):
+    """Return whether a fault has held the request of `run` since before `other` started."""
+    nodes = (run["server"], index.hosts[run["server"]])
+    return run["outcome"] != "completed" and any(
+        fault["node"] in nodes
+        and fault["action"] not in ("kill", "terminate")
+        and fault["start"] < other["time"]
+        and overlaps(fault, run["time"], run["time"])
+        for fault in index.faults
+    )
+
+
 def can_start_call(index, requests, run, retried_at):
     """Return whether api.md lets a resend without an ID start a call instead of joining `run`."""
     unanswered = [
