@@ -2,6 +2,7 @@
 
 import pytest
 
+from plas.gateway.compatible.responses_chain import decode_parent
 from tests.fault_simulation.fleet.history import Request
 from tests.fault_simulation.test_cell_outage import start_request
 from tests.fault_simulation.test_stale_stores import start_fleet
@@ -58,3 +59,11 @@ def test_only_the_id_of_the_stored_output_can_be_continued(start_fleet, is_open_
     assert fetch_reply(fleet, build_request("lost")).body == repeated
     assert fetch_reply(fleet, build_request("retained")).body == retained
     assert list_statuses(fleet, repeated) == [200] * 4
+
+
+def test_added_cell_gives_no_other_response_ids(start_fleet):
+    """Otherwise a stream would lose the ID of its first event if its call moves there."""
+    fleet = start_fleet()
+    fleet.resize(2)
+    response_ids = [fetch_reply(fleet, build_request(f"c{index}")).body["id"] for index in range(8)]
+    assert {decode_parent(text).recovery_version for text in response_ids} == {0}

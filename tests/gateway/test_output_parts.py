@@ -100,3 +100,12 @@ def test_text_after_a_tool_call_is_a_further_item(has_reports):
     items = json.loads(create_response_renderer().render_response(call))["output"]
     assert [item["type"] for item in items] == ["message", "function_call", "message", "reasoning"]
     assert len({item["id"] for item in items}) == len(items)
+
+
+def test_stream_that_spans_a_recovery_ends_with_the_id_of_its_result():
+    renderer, call = create_response_renderer(), build_call(text="a")
+    renderer.render_stream_start(call)
+    call.recovery_version = 7
+    final_event = json.loads(renderer.render_stream_end(call).rpartition(b"data:")[2])
+    stored_response = json.loads(create_response_renderer().render_response(call))
+    assert final_event["response"]["id"] == stored_response["id"]

@@ -25,9 +25,13 @@ class SlotGuard:
         self.transferred_keys = TransferredKeys(slot_maps)
 
     def get_output_version(self) -> int:
-        """Return the `Call.recovery_version` of the shard's new results."""
-        is_enabled = self.slot_maps.current.get_fleet_version() >= VERSIONED_OUTPUT_VERSION
-        return self._recovery_version if is_enabled else 0
+        """Return the `Call.recovery_version` of the shard's new results.
+
+        An added cell has a recovery version too, which no recovery has written.
+        """
+        slot_map = self.slot_maps.current
+        is_enabled = slot_map.get_fleet_version() >= VERSIONED_OUTPUT_VERSION
+        return min(self._recovery_version, slot_map.last_recovery_version) if is_enabled else 0
 
     def owns_slot(self, key: str) -> bool:
         return self.slot_maps.current.locate_key(key) == self.address
