@@ -29,7 +29,7 @@ A native `parent` is only a call ID, so the request of a client that saw the fir
 
 | Limit | Kind | Evidence |
 |---|---|---|
-| Late requests | Proof | The gateway gets the same bytes at the same time as for a new request, which must take effect. Every delay that it can date is [fixed](late-changes.md#delays-before-the-gateway), apart from a known issue |
+| Late requests | Proof | The gateway gets the same bytes at the same time as for a new request, which must take effect. Every delay that it can date is [fixed](late-changes.md#delays-before-the-gateway) |
 | Lost replies | Proof | A client that lost its result and retries equals one that got it, beside another that retries an equal body. The first needs the stored result, and the second its own sample ([retries-without-ids](retries-without-ids.md#what-cannot-be-known)) |
 | Separate responses | Proof | Two responses use two TCP connections, and the network can delay either after the gateway has written it. Only the receiver can order them, as [the SDK does](bugs/dependent-reply-overtakes-result.md) |
 | An unreachable cell | Failed attempt | If only the silent cell has seen a session or a first attempt, the request equals a new conversation, so both wait or both are diverted ([resends](bugs/diverted-resend-runs-again.md)). 0.4.0 let both wait: 102 of 679 new conversations failed in one outage, against 0 of 672 ([cell-outage](cell-outage.md#results)). Recording each conversation in a majority of cells was not tried; a fleet of two has none in an outage |
@@ -72,6 +72,7 @@ These are bugs, not limits. "Neither" means that an entry has no proof, and that
 | A missed cell's slots that were moving | Neither | The substitute could become a further source of that move |
 | A backup from during a resize, before the finalization | Proof for this design | Three shards have a part of the slot, and a node of 0.5.0 reads one source. The [alternatives](earlier-sources.md#options) were only reasoned about |
 | Two programs with one ID after an undone restore | Proof for the results, neither for the deletion | Both histories are acknowledged, and can share call IDs. A forwarding record with several sessions would let one deletion reach both |
+| A request beside its retry | Proof for a pause, a failed attempt for a partition | A paused host can abort nothing. Aborting at the end of the lease [reran every unstreamed call](server-evidence.md#two-limits-that-remain) in a failover |
 | The repeat of a recovery that has released a store | Proof | A held store equals its own snapshot that was put back after [further exports](bugs/recovery-aborts-intact-calls.md) |
 | A repeated recovery beside an undamaged cell that did not serve | Neither | Each store could get its own hold version |
 | Errors that spare test requests | Proof that some timeout is needed | A request that causes its own error equals one in a longer fault, and must become final (P4). Longer timeouts [were tried](bugs/server-errors-end-admitted-calls.md), and made invalid requests wait for minutes |

@@ -1,6 +1,6 @@
 # Incomplete DNS answers removed healthy servers
 
-**Found by** a model, testing 0.5.0. The subsets were a lead from reading the code.
+**Found by** a model, testing 0.5.0. The subsets were found by reading the code.
 
 **Symptom.** A timeout in one search domain, or SERVFAIL for only the A query, removed all servers. A service that answers with a
 random subset made its servers leave and join again and again.

@@ -14,4 +14,4 @@ pause, but also the wait for a contended CPU, for which the period exists.
 in a row pause before their first commit, the second one looks like a slow replay and keeps the shard for that period.
 
 **Test.** `test_pause_during_a_takeover_does_not_delay_the_next_failover` (tests/fault_simulation/test_slow_takeover.py).
-`test_pauses_during_two_takeovers_do_not_delay_the_next_failover` is expected to fail.
+`test_pauses_during_two_takeovers_do_not_delay_the_next_failover` passes since that period [is gone](replay-blocks-heartbeats.md).
