@@ -300,9 +300,9 @@ def test_context_that_a_full_store_can_have_evicted_avoids_the_reserved_engine(
 def test_reserved_engine_takes_all_calls_while_many_are_due():
     fleet = StoreFleet(8)
     fleet.reserve_engine()
-    for index in range(100):
-        fleet.submit_call(f"p{index}", 100_000)
+    calls = [fleet.submit_call(f"p{index}", 100_000) for index in range(100)]
     fleet.run_pass(fleet.now + 1)
+    assert len(set(map(fleet.get_engine_index, calls)) - {None}) == 8
     (reserved,) = (
         engine.policy_state for engine in fleet.engines if engine.policy_state.is_reserved
     )

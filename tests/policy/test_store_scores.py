@@ -1,6 +1,7 @@
 """Long conversations on simulated stock servers, whose store works, is lost, or is too slow."""
 
 import random
+from collections import Counter
 
 import msgspec
 import pytest
@@ -57,24 +58,41 @@ def test_policy_relies_on_no_store_that_is_absent_or_local(tmp_path, preset):
     assert not any(run_simulation(create_simulation(tmp_path, preset, rate=0.15))[1])
 
 
-def test_policy_finds_local_tiers_and_then_moves_conversations_only_to_idle_servers(
-    tmp_path, monkeypatch
-):
-    select_idle, moved_ids = DeadlinePlacement.select_idle, set()
-
-    def record_move(placement, call, *arguments):
-        if (load := select_idle(placement, call, *arguments)) is not None:
-            moved_ids.add(call.program.program_id)
-        return load
-
-    monkeypatch.setattr(DeadlinePlacement, "select_idle", record_move)
+def run_with_local_tiers(tmp_path):
+    """Return the outcomes of the programs that arrive after the policy has found the tiers."""
     simulation = create_simulation(tmp_path, "tiered-cache", rate=0.4)
     outcomes = run_simulation(simulation)[0]
     assert simulation.shard.pools.first.policy._placement.has_store
-    late = [item for item in outcomes if item.arrival_s > 200]
-    recomputed_ids = {x.program_id for x in late if x.prefill_tokens > x.minimum_prefill_tokens}
-    assert recomputed_ids <= moved_ids
-    assert len(recomputed_ids) < len(late) / 20
+    return [item for item in outcomes if item.arrival_s > 200]
+
+
+def test_policy_finds_local_tiers_and_then_keeps_conversations_on_their_servers(
+    tmp_path, monkeypatch
+):
+    """The rule for idle servers must move calls, so the next test covers it instead."""
+    monkeypatch.setattr(DeadlinePlacement, "select_idle", lambda *arguments: None)
+    late = run_with_local_tiers(tmp_path)
+    assert all(item.prefill_tokens == item.minimum_prefill_tokens for item in late)
+
+
+def test_only_a_call_that_has_waited_beside_an_idle_server_recomputes(tmp_path, monkeypatch):
+    select_idle, moved_tokens = DeadlinePlacement.select_idle, Counter()
+
+    def record_move(placement, call, cached, loads, now):
+        load = select_idle(placement, call, cached, loads, now)
+        last_engine = call.member.last_engine
+        if load is not None and call.parent_tokens and load.spec.name != last_engine:
+            assert not load.calls
+            assert placement._pool.by_name[last_engine].calls
+            assert now - call.wait_started_at >= load.predict_prefill_s(0, call.parent_tokens)
+            moved_tokens[call.program.program_id] += call.parent_tokens
+        return load
+
+    monkeypatch.setattr(DeadlinePlacement, "select_idle", record_move)
+    late = run_with_local_tiers(tmp_path)
+    recomputed_tokens = {x.program_id: x.prefill_tokens - x.minimum_prefill_tokens for x in late}
+    assert recomputed_tokens == {x.program_id: moved_tokens[x.program_id] for x in late}
+    assert 0 < sum(map(bool, recomputed_tokens.values())) < len(late) / 20
 
 
 def test_policy_stops_relying_on_a_store_that_is_slower_than_a_recompute(tmp_path, monkeypatch):

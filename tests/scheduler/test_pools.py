@@ -172,6 +172,18 @@ def test_overload_of_a_linked_model_rejects_only_the_calls_for_it(harness):
     assert harness.call("c1", "large").code == "shard_at_capacity"
 
 
+def test_link_applies_the_tenant_limits_of_the_other_model_until_it_expires(harness):
+    harness.run_call("c0", "small")
+    harness.run_call("c1", "large")
+    limits = harness.shard.pools.by_model["large"].tenant_limits
+    limits.check_new_program = lambda *_: Rejection("tenant_token_limit", 15.0)
+    harness.program_id = "next"
+    rejection = harness.call("c0", "small")
+    assert (rejection.code, "'large'" in rejection.message) == ("program_rejected", True)
+    harness.advance(1000, *harness.hosts.values())
+    assert harness.run_call("c0", "small") == "small"
+
+
 def test_takeover_is_no_way_into_an_overloaded_model(harness):
     harness.run_call("c0", "small")
     harness.restart()
