@@ -4,9 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from plas.policy.deadlines import RESERVE_IDLE_S
+from plas.policy.interface import Rejection
 from plas.protocol.cost_model import ENGINE_PRESETS
 from plas.protocol.engines import EngineStatus
 from plas.protocol.segments import pack_segment
+from plas.protocol.settings import Limits
 from tests.policy.policy_harness import PlasFleet
 from tests.policy.random_fleet import RandomFleet
 from tests.policy.test_deadlines import COMPLETED, LOCAL, StoreFleet
@@ -126,3 +128,35 @@ def test_reserved_server_takes_a_queued_call_once_it_has_stayed_idle():
     assert not load.calls
     fleet.run_pass(started_at + RESERVE_IDLE_S)
     assert len(load.calls) == 1
+
+
+def test_idle_reserved_server_is_no_way_around_the_limit_on_the_backlog(monkeypatch):
+    fleet = StoreFleet(8)
+    fleet.reserve_engine()
+    (reserved,) = list_reserved(fleet)
+    rejection = Rejection("backlog", 15.0)
+    monkeypatch.setattr(fleet.policy._admission, "check_new_program", lambda *_: rejection)
+    reserved.policy_state.released_at = fleet.now
+    for index in range(20):
+        fleet.add_program(f"p{index}", age_s=600)
+        fleet.submit_call(f"p{index}", 400_000)
+    fleet.run_pass(fleet.now + 1)
+    assert fleet.policy._pool.list_idle() == [reserved.policy_state]
+    assert fleet.submit_call("new", 20_000, is_checked=True) is None
+
+
+@pytest.mark.parametrize("kind", ["interactive", "batch", "admitted"])
+def test_call_beyond_the_slots_takes_the_idle_engine_that_has_admitted_it(kind):
+    """Placement avoids the slow engine, which would then admit one program after another."""
+    fleet = PlasFleet(1, Limits(active_programs_per_engine=4))
+    fleet.engines.append(fleet.add_engine(1, speed=0.02))
+    for index in range(20):
+        fleet.add_program(f"p{index}", is_batch=kind == "batch")
+        if kind == "admitted":
+            fleet.finish_call(fleet.submit_call(f"p{index}", 100), COMPLETED)
+    engine_indexes = []
+    for index in range(20):
+        if (call := fleet.submit_call(f"p{index}", 100, is_checked=True)) is not None:
+            engine_indexes.append(fleet.get_engine_index(call))
+            fleet.policy._batch_admission.record_arrival("t")
+    assert engine_indexes == [0] * (1 if kind == "batch" else 4) + [1]

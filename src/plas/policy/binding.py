@@ -14,7 +14,7 @@ from plas.policy.contexts import (
 from plas.policy.engines import CANDIDATE_COUNT, UNRESTRICTED, EngineLoad, EnginePool, Restriction
 from plas.policy.interface import Dispatcher
 from plas.policy.load_monitor import LoadMonitor
-from plas.policy.placement import Placement
+from plas.policy.placement import Placement, choose_idle_engine
 from plas.policy.priority import (
     compute_priority,
 )
@@ -79,8 +79,13 @@ class CallBinder:
         self._timed_out_call: OpenCall | None = None
         """A call whose attempt has ended past the threshold. `place_arrival` follows."""
 
-    def place_arrival(self, call: OpenCall, state: ProgramState, now: float) -> bool:
-        """Bind or queue the runnable `call`. Return whether `serve_queues` is due at once."""
+    def place_arrival(
+        self, call: OpenCall, state: ProgramState, idle_loads: list[EngineLoad], now: float
+    ) -> bool:
+        """Bind or queue the runnable `call`. Return whether `serve_queues` is due at once.
+
+        It takes one of `idle_loads`, unless that is empty.
+        """
         member, needs_pass = call.member, False
         is_restart = len(call.record.depends_on) > 1 or not call.parent_tokens
         if is_restart and state.branches and member.open_call_count == 1:
@@ -96,6 +101,8 @@ class CallBinder:
         load = cached = self._contexts.find_cached_engine(call, state)
         if has_timed_out := call is self._timed_out_call:
             load = self._timed_out_call = None
+        elif idle_loads:
+            load = choose_idle_engine(cached, idle_loads)
         elif priority_class in SPARE_CLASSES:
             load = self._spare_placement.place_arrival(call, cached, priority_class)
         elif cached is None or not self.placement.can_return(call, cached, priority_class):

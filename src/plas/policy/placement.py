@@ -61,6 +61,12 @@ def expect_return(call: OpenCall, load: EngineLoad, step_s: float, now: float) -
     load.slack.expect_return(1 / (1 + alone_s / horizon_s), now)
 
 
+def choose_idle_engine(cached: EngineLoad | None, loads: list[EngineLoad]) -> EngineLoad:
+    return min(
+        loads, key=lambda x: (x.handle.has_slow_link, x is not cached, x.is_reserved, x.step_s)
+    )
+
+
 def _rank_for_promotion(load: EngineLoad) -> tuple[bool, bool, float]:
     occupancy = load.context_tokens * load.token_share
     return (
@@ -170,9 +176,7 @@ class Placement:
         self, call: OpenCall, cached: EngineLoad | None, loads: list[EngineLoad], now: float
     ) -> EngineLoad | None:
         """Choose among the idle `loads` for a queued call. None says that it gains by waiting."""
-        return min(
-            loads, key=lambda x: (x.handle.has_slow_link, x is not cached, x.is_reserved, x.step_s)
-        )
+        return choose_idle_engine(cached, loads)
 
     def update_engines(self, now: float) -> None:
         """Called after each change of the engines, and every few seconds."""

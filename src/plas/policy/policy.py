@@ -91,6 +91,8 @@ class PlasPolicy:
         self._next_schedule_at = self._next_returns_at = -math.inf
         self._claimed_counts = 0.0, 0.0
         self._held_calls: set[OpenCall] = set()
+        self._claiming_call: OpenCall | None = None
+        """A call that only an idle engine has admitted. `enqueue_call` follows."""
 
     def add_engine(self, engine: EngineHandle, now: float) -> None:
         self._pool.add_engine(engine)
@@ -163,16 +165,14 @@ class PlasPolicy:
                 tenant, is_paused or not has_slots, self._has_unclaimed_engine(call, BATCH)
             )
             pending_count = self._batch_admission.count_pending_programs()
-            return (
-                rejection if rejection and self._count_free_engines(call) <= pending_count else None
-            )
+            return None if rejection and self._claim_engine(call, pending_count) else rejection
         state = self._tenants.ensure_tenant(tenant)
         if self._promotions.costs.shard_count > 1:
             self._admission.total_speed = self._predict_speed()
         rejection = self._slots.check_new_program(state, now)
         if not has_slots:
             rejection = rejection or Rejection("active_programs", RETRY_AFTER_S)
-        if rejection and self._count_free_engines(call):
+        if rejection and self._claim_engine(call):
             return None
         if not (
             rejection or self._has_idle_engine(call) or self._has_unclaimed_engine(call, EXCESS)
@@ -211,7 +211,7 @@ class PlasPolicy:
             slot_count = count_slots(min(prompt_tokens, self._limits.context_tokens))
             if slot_count > state.max_slot_count:
                 has_slots &= self._slots.check_call(member.tenant, is_batch) is None
-        if not (has_slots or self._count_free_engines(call)):
+        if not (has_slots or self._claim_engine(call)):
             return RETRY_AFTER_S
         if slot_count:
             self._raise_slots(member, slot_count)  # The call can wait for its dependencies.
@@ -249,7 +249,9 @@ class PlasPolicy:
             self._free_slots(call.member, state)
 
     def enqueue_call(self, call: OpenCall, now: float) -> None:
-        if self._binder.place_arrival(call, self._add_call(call), now):
+        has_claim, self._claiming_call = call is self._claiming_call, None
+        free_loads = self._list_free_engines(call) if has_claim else []
+        if self._binder.place_arrival(call, self._add_call(call), free_loads, now):
             self._next_schedule_at = now
 
     def adopt_call(self, call: OpenCall, engine: EngineHandle, now: float) -> None:
@@ -398,22 +400,33 @@ class PlasPolicy:
         return speed or self._admission.total_speed
 
     def _has_idle_engine(self, call: OpenCall | None) -> bool:
-        return call is not None and any(
-            load.is_idle() and not load.excludes_call(call)
-            for load in self._pool.list_eligible(call)
-        )
+        """A reserved engine is often idle beside a backlog, so it counts only if it is free."""
+        if call is None:
+            return False
+        pool = self._pool
+        if any(load.is_idle() and pool.is_open_to(call, load) for load in pool.list_eligible(call)):
+            return True
+        return any(map(EngineLoad.is_idle, pool.reserved)) and bool(self._list_free_engines(call))
 
-    def _count_free_engines(self, call: OpenCall | None) -> int:
-        """Count the idle engines on which `call` could start now, and which no queued call can use.
+    def _claim_engine(self, call: OpenCall | None, pending_count: int = 0) -> bool:
+        """Return whether `call` has a free engine, beside `pending_count` programs without a call.
 
-        No limit rejects a call that has one. It takes that engine, so the excess stays small.
+        No limit rejects such a call. It must take that engine, which would otherwise admit any
+        number of calls that placement sends elsewhere.
         """
-        if call is None or self._held_calls or not self._has_idle_engine(call):
-            return 0
+        if call is None or len(self._list_free_engines(call)) <= pending_count:
+            return False
+        self._claiming_call = call
+        return True
+
+    def _list_free_engines(self, call: OpenCall) -> list[EngineLoad]:
+        """Return the idle engines on which `call` could start now, and no queued call could."""
         record, pool = call.record, self._pool
+        if self._held_calls or not (loads := pool.filter_usable(call, pool.list_idle())):
+            return []
         if any(item in call.program.open_calls for item in (record.parent, *record.depends_on)):
-            return 0
-        return len(self._filter_unclaimed(pool.filter_usable(call, pool.list_idle()), BATCH))
+            return []
+        return self._filter_unclaimed(loads, BATCH)
 
     def _filter_unclaimed(
         self, loads: list[EngineLoad], last_class: PriorityClass
