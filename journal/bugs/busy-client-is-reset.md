@@ -9,7 +9,7 @@ client, and any gateway 60 s. It did not tell the shard of a cut response, so th
 
 **Fix.** The unread output moves to an unnamed file instead, and a client can stall for the timeout that it states, up to 600 s. For that, a
 transport gets 128 KiB at a time, as it did under TLS. If a connection ends before the transport had the end of a result, the gateway
-sends `AbandonCall`. The 64 calls then had 64 runs, and no error.
+sends `AbandonCall`. The 64 calls then had 64 runs, and no error, also as streams.
 
 Only postponing the reset would have been shorter, but a paused SDK would then block its tenant's other large results for 10 minutes.
 

@@ -9,6 +9,7 @@ the connection after its keep-alive timeout, and discards the rest after 30 s of
 
 **Fix.** After 2 s, the host copies the socket's bytes to an unnamed file, and later parses them from there. That needs no decryption or
 decoding, so it keeps up with the servers. Such a connection is not reused, because its server's keep-alive timeout has run meanwhile.
+The 480 calls then had 480 runs.
 
 **Cost.** The size of each waiting response in `$TMPDIR`, up to 32 MiB, and a file descriptor. If that disk is full, the rest waits in
 the server as before.
