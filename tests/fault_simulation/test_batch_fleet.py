@@ -74,5 +74,8 @@ def test_promises_hold_for_batch_programs_under_seeded_faults(seed):
 )
 def test_classes_keep_their_priority_beside_each_other(scenario_type):
     counts = sum((scenario_type(seed).run() for seed in range(2)), Counter())
+    for seed in range(2, 10):  # Only about half of the seeds fill the slots of the batch class.
+        if not counts["queued_request"]:
+            counts += scenario_type(seed).run()
     assert counts.keys() >= {"batch_attempt", "interactive_attempt", "checked_class"}
     assert counts["queued_request"] > 0
