@@ -10,9 +10,9 @@ from tests.scheduler.test_service_classes import BatchCapacity, submit
 from tests.scheduler.test_statistics import reject_program
 
 
-def reject_next_call(build_harness, duration_s):
+def reject_next_call(build_harness, duration_s, **limits):
     """Return a harness whose program "c" has got 503 for its second call for `duration_s`."""
-    harness = build_harness(Limits(active_programs_per_engine=2))
+    harness = build_harness(Limits(active_programs_per_engine=2, **limits))
     for harness.program_id in "abc":
         harness.submit("c0")
         harness.advance(1, harness.host)
@@ -78,3 +78,16 @@ def test_retries_without_ids_continue_the_waits_of_their_programs(build_harness)
     waits_s = list_waits(harness)
     assert (waits_s["new-3"], waits_s["new-4"]) == pytest.approx((4, 5))
     assert harness.get_stats().load.rejected_program_count == len(waits_s) - 1 == 2
+
+
+def test_wait_continues_while_its_program_is_out_of_memory(build_harness):
+    harness = reject_next_call(build_harness, 20, live_programs_per_engine=1)
+    harness.advance(1, harness.host)
+    assert [program.program_id for program in harness.shard.programs.live.values()] == ["a", "b"]
+    assert list_waits(harness) == {"c": pytest.approx(21)}
+    row = max(rank_programs(harness).rows, key=lambda row: row.slowdown)
+    assert (row.program_id, row.call_count, row.slowdown) == ("c", 1, pytest.approx(22, rel=0.01))
+    harness.complete_all()
+    [reply] = harness.submit("c1")
+    assert reply.call.timing.shard_queue_s == pytest.approx(21)
+    assert list_waits(harness) == {}

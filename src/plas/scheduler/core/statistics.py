@@ -1,4 +1,4 @@
-"""A shard's statistics that belong to no model. Only `was_rejected` enters a decision."""
+"""A shard's statistics that belong to no model. Only its rejections enter decisions."""
 
 import math
 from collections import OrderedDict
@@ -18,8 +18,8 @@ from plas.protocol.statistics import (
 )
 from plas.scheduler.core.call_recorder import CallRecorder
 from plas.scheduler.pools.statistics import Interval, PoolStatistics
-from plas.scheduler.state.entities import OpenCall, Program, RejectedWait
-from plas.scheduler.state.records import PhaseTimes
+from plas.scheduler.state.entities import OpenCall, Program
+from plas.scheduler.state.records import PhaseTimes, ProgramRecord
 from plas.scheduler.state.rejection_log import MAX_REJECTED_PROGRAMS, RejectionLog
 
 COMMIT_BOUNDS_S = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
@@ -50,12 +50,15 @@ class RejectedProgram(msgspec.Struct, gc=False):
             interval.unadmitted_program_count += 1
 
 
-def _take_rejected_wait_s(program: Program, now: float) -> float:
-    """End the wait, and add its part since the program's last event to the program's delay."""
-    wait_s, program.rejected_wait = program.measure_rejected_wait_s(now), None
-    if not program.open_calls:
-        program.record.delay_s += min(wait_s, now - program.last_active_at)
-    return wait_s
+class RejectedWait(msgspec.Struct, gc=False, frozen=True):
+    """The time in which a client retries a rejected call that is not its program's first."""
+
+    started_at: float
+    rejected_at: float
+    expires_at: float
+    """Without a further retry, the client is then taken to have left."""
+    model: str
+    record: ProgramRecord
 
 
 class Statistics:
@@ -72,6 +75,8 @@ class Statistics:
         self._rejected_programs: OrderedDict[str, RejectedProgram] = OrderedDict()
         """By the program's key. The least recently rejected program is first."""
         self._keys_by_retry_key: dict[tuple[str, bytes], OrderedDict[str, None]] = {}
+        self._rejected_waits: OrderedDict[str, RejectedWait] = OrderedDict()
+        """In the same order. A full shard evicts these programs, which have no open call."""
         self._complete_since = now if had_owner else -math.inf
         self._assignment: Assignment | None = None
 
@@ -101,9 +106,10 @@ class Statistics:
         pool.record_rejection(program, reason, is_first, now)
         expires_at = now + retry_after_s + LOAD_WINDOW_S * self.time_scale
         if program.record.call_count:
-            program.rejected_wait = RejectedWait(
-                now - _take_rejected_wait_s(program, now), expires_at
-            )
+            started_at, waits = now - self._take_rejected_wait_s(program, now), self._rejected_waits
+            waits[program.key] = RejectedWait(started_at, now, expires_at, model, program.record)
+            while len(waits) > MAX_REJECTED_PROGRAMS or next(iter(waits.values())).expires_at < now:
+                waits.popitem(last=False)
             return
         rejections = self._take_rejections(program.key, now)
         rejections.rejection_count += 1
@@ -139,9 +145,23 @@ class Statistics:
 
     def record_further_admission(self, call: OpenCall, now: float) -> None:
         """Count the retries of `call` as its wait in the shard."""
-        if wait_s := _take_rejected_wait_s(call.program, now):
+        if wait_s := self._take_rejected_wait_s(call.program, now):
             call.record.admitted_at -= wait_s
             call.phase_times = PhaseTimes(wait_s, shard_queue_s=wait_s)
+
+    def _take_rejected_wait_s(self, program: Program, now: float) -> float:
+        """End the wait, and add its part since the program's last event to the program's delay."""
+        wait, record = self._rejected_waits.pop(program.key, None), program.record
+        if wait is None or now > wait.expires_at:
+            return 0.0
+        if not program.open_calls:
+            # The `last_active_at` of a dormant program is the time of its load.
+            idle_s = now - max(wait.rejected_at, program.last_active_at if program.is_live else 0.0)
+            record.delay_s = min(record.delay_s + idle_s, now - record.admitted_at)
+        return now - wait.started_at
+
+    def get_rejected_waits(self, now: float) -> dict[str, RejectedWait]:
+        return {key: wait for key, wait in self._rejected_waits.items() if now <= wait.expires_at}
 
     def list_rejected_programs(self) -> list[tuple[str, RejectedProgram]]:
         return list(self._rejected_programs.items())

@@ -1,7 +1,6 @@
 """Collects a pool's histograms, rejections and recent activity. No decision depends on them."""
 
 import heapq
-import math
 from bisect import bisect_left
 from collections import Counter, defaultdict, deque
 from itertools import count
@@ -38,8 +37,8 @@ CALL_BOUNDS_S = (
 )
 SLOWDOWN_BOUNDS = (1.1, 1.25, 1.5, 2, 2.5, 3, 4, 6, 10, 20, 50, 100, 300, 1000)
 INTERVAL_S = 5.0
-_IDLE_GETTERS = create_column_getters(lambda _: 0.0, math.inf)
-"""Only the columns of a program with an open or rejected call depend on the arguments."""
+_IDLE_GETTERS = create_column_getters(lambda _: 0.0, 0.0)
+"""Only the columns of a program with an open call depend on the arguments."""
 
 SlowestPrograms = list[tuple[float, str, int, ProgramRow]]
 """A heap by slowdown. The program's key and a serial number make each item unique."""

@@ -1,6 +1,6 @@
 """Selects a shard's first programs in the orders of the dashboard's tables."""
 
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Callable, Container, Generator, Iterable, Iterator
 from itertools import chain, islice
 from operator import attrgetter, itemgetter
 from typing import Any
@@ -13,6 +13,7 @@ from plas.protocol.statistics import (
     ProgramRankings,
     ProgramRow,
 )
+from plas.scheduler.core.statistics import RejectedWait
 from plas.scheduler.shard import Shard
 from plas.scheduler.state.entities import Program
 from plas.scheduler.state.program_rows import ColumnGetters, build_row, create_column_getters
@@ -58,15 +59,20 @@ def rank_programs(
 
     live, waiting_count = _Leaders(query.order), 0
     waiting = [_Leaders(query.waiting_order), _Leaders(query.waiting_order)]  # By `is_batch`.
+    rejected_waits = {
+        key: wait
+        for key, wait in shard.statistics.get_rejected_waits(read_clock()).items()
+        if query.model in ("", wait.model)
+    }
     for chunk in iterate_chunks(shard.programs.live.values()):
         getters = create_getters()
         chunk = [program for program in chunk if not query.model or query.model in program.members]
+        chunk = [program for program in chunk if program.key not in rejected_waits]
         for is_batch, leaders in enumerate(waiting):
             programs = [program for program in chunk if program.record.is_batch == is_batch]
             if is_batch == query.is_batch:
                 live.add_programs(programs, getters)
-            programs = [item for item in programs if item.open_calls or item.rejected_wait]
-            programs = list(filter(getters["wait_s"], programs))
+            programs = list(filter(getters["wait_s"], filter(attrgetter("open_calls"), programs)))
             leaders.add_programs(programs, getters)
             waiting_count += len(programs)
         yield
@@ -77,10 +83,14 @@ def rank_programs(
             getters = create_getters()
             rows += (build_row(program, getters) for program in chunk)
             yield
-    rankings.rows += query.order.select_rows(_list_ended_rows(shard, query, read_clock()))
+    ended_rows = _list_ended_rows(shard, query, rejected_waits, read_clock())
+    rankings.rows += query.order.select_rows(ended_rows)
     first_rows: list[ProgramRow] = []
     first_waiting_rows: list[list[ProgramRow]] = [[], []]
-    for rows in _iterate_unadmitted_rows(shard, query, read_clock):
+    for rows in chain(
+        _iterate_unadmitted_rows(shard, query, read_clock),
+        _iterate_rejected_rows(shard, rejected_waits, read_clock()),
+    ):
         for is_batch, leading_rows in enumerate(first_waiting_rows):
             class_rows = [row for row in rows if row.is_batch == is_batch]
             if is_batch == query.is_batch:
@@ -118,13 +128,36 @@ def _iterate_unadmitted_rows(
         yield rows
 
 
-def _list_ended_rows(shard: Shard, query: ProgramQuery, now: float) -> list[ProgramRow]:
+def _iterate_rejected_rows(
+    shard: Shard, rejected_waits: dict[str, RejectedWait], now: float
+) -> Iterator[list[ProgramRow]]:
+    """Yield chunks of the admitted programs that retry a call. They need not be live."""
+    items = iter(rejected_waits.items())
+    while chunk := list(islice(items, CHUNK_LENGTH)):
+        rows = []
+        for key, wait in chunk:
+            if pool := shard.pools.by_model.get(wait.model):
+                (tenant, program_id), record = split_program_key(key), wait.record
+                names = tenant, get_public_id(program_id), (wait.model,)
+                elapsed_s = record.rejected_s + now - record.admitted_at
+                alone_s = wait.rejected_at - record.admitted_at - record.delay_s
+                slowdown = 1 + (elapsed_s - alone_s) / max(alone_s, pool.statistics.mean_call_s)
+                totals, is_batch = (record.call_count, record.attained_service_us), record.is_batch
+                times = elapsed_s, slowdown, now - wait.started_at
+                rows.append(ProgramRow(*names, "awaiting admission", *totals, *times, is_batch))
+        yield rows
+
+
+def _list_ended_rows(
+    shard: Shard, query: ProgramQuery, omitted_keys: Container[str], now: float
+) -> list[ProgramRow]:
     """A program that has left memory more than once has its latest row."""
     rows = {
         key: row
         for pool in shard.pools
         for interval in pool.statistics.list_intervals(SLOWDOWN_WINDOW_S, now)
         for _, key, _, row in interval.slowest_programs[query.is_batch]
-        if key not in shard.programs.live and (not query.model or query.model in row.models)
+        if key not in shard.programs.live and key not in omitted_keys
+        if not query.model or query.model in row.models
     }
     return list(rows.values())

@@ -114,14 +114,6 @@ class PoolMember(msgspec.Struct, gc=False, eq=False):
     policy_state: object = None
 
 
-class RejectedWait(msgspec.Struct, gc=False, frozen=True):
-    """The time in which a client retries a rejected call."""
-
-    started_at: float
-    expires_at: float
-    """Without a further retry, the client is then taken to have left."""
-
-
 class Program(msgspec.Struct, gc=False, eq=False):
     key: str
     tenant: str
@@ -163,12 +155,6 @@ class Program(msgspec.Struct, gc=False, eq=False):
     deletion_call_count: int | None = None
     """The `call_count` at the last deletion of a call. None if that can precede its load."""
     decoded_chain: DecodedChain | None = None
-    rejected_wait: RejectedWait | None = None
-
-    def measure_rejected_wait_s(self, now: float) -> float:
-        """Return for how long its client has retried a call that is not its first."""
-        wait = self.rejected_wait
-        return now - wait.started_at if wait and now <= wait.expires_at else 0.0
 
     def get_member(self, model: str = "") -> PoolMember:
         """Return the member for a record's `model`. If that is empty, return the first one."""

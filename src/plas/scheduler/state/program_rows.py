@@ -55,11 +55,9 @@ def _measure_wait_s(call: OpenCall, now: float) -> float:
     return 0.0
 
 
-def _get_state(program: Program, now: float) -> str:
+def _get_state(program: Program) -> str:
     if program.open_calls:
         return "on engine" if program.attempts else "in shard"
-    if program.measure_rejected_wait_s(now):
-        return "awaiting admission"
     return "idle" if program.expects_calls() else "ended"
 
 
@@ -76,14 +74,13 @@ def create_column_getters(get_mean_call_s: Callable[[Program], float], now: floa
         return estimate_slowdown(program) or 1.0
 
     def measure_wait_s(program: Program) -> float:
-        waits_s = [_measure_wait_s(call, now) for call in program.open_calls.values()]
-        return max([program.measure_rejected_wait_s(now), *waits_s])
+        return max([_measure_wait_s(call, now) for call in program.open_calls.values()] or [0.0])
 
     return {
         "tenant": attrgetter("tenant"),
         "program_id": lambda program: get_public_id(program.program_id),
         "models": lambda program: tuple(program.members),
-        "state": lambda program: _get_state(program, now),
+        "state": _get_state,
         "call_count": attrgetter("record.call_count"),
         "service_us": attrgetter("record.attained_service_us"),
         "elapsed_s": measure_elapsed_s,
