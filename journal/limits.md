@@ -78,6 +78,7 @@ These are bugs, not limits. "Neither" means that an entry has no proof, and that
 | Errors that spare test requests | Proof that some timeout is needed | A request that causes its own error equals one in a longer fault, and must become final (P4). Longer timeouts [were tried](bugs/server-errors-end-admitted-calls.md), and made invalid requests wait for minutes |
 | An answer beyond 32,768 tokens on a short server | Neither | Sending all such calls to the longest servers was [rejected by reasoning](eligibility.md#decision). An unstreamed call could run again there |
 | A dense prompt on a server that counts no tokens | Neither | One token per byte is a bound, and would send most calls to the longest servers |
+| A cancelled stream whose host is late after a takeover | Neither | The cancellation could wait until the host is lost, for up to 24 s |
 | Recomputes on a generic server | Proof | Until the server counts a prompt, one that fills its cache equals one that does not, and P3 needs [the bound](bugs/recompute-bound-overcharges.md) |
 
 ## Entries that became known issues
