@@ -17,8 +17,10 @@ def next_release(tmp_path_factory):
 @pytest.fixture(scope="package")
 def previous_release(tmp_path_factory):
     """Its source directory, from the Git history. It runs with this release's dependencies."""
+    git = ["git", "-C", Path(__file__).parents[2]]
+    if subprocess.run([*git, "cat-file", "-e", PREVIOUS_RELEASE_COMMIT]).returncode:
+        pytest.skip(f"needs the commit {PREVIOUS_RELEASE_COMMIT}: use a clone with full history")
     directory = tmp_path_factory.mktemp("previous-release")
-    command = ["git", "-C", Path(__file__).parents[2], "archive", PREVIOUS_RELEASE_COMMIT, "src"]
-    archive = subprocess.check_output(command)
+    archive = subprocess.check_output([*git, "archive", PREVIOUS_RELEASE_COMMIT, "src"])
     subprocess.run(["tar", "-x", "-C", directory], input=archive, check=True)
     return directory / "src"
