@@ -193,7 +193,7 @@ class Agent:
             )
             turns[reply.program_id].append(turn)
             messages += server_log.check_reruns(turn, faults)
-            self._load.counts["runs on servers"] += len(runs)
+            self._load.counts["complete runs on servers"] += sum(run.is_complete for run in runs)
         for program_id in turns.keys() - self.deleted_ids:
             total = await Program(self._load.recorder, self.tenant, program_id, "").get_total()
             service_us = total.body["attained_service"]["service_us"] if total.status == 200 else 0

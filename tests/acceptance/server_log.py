@@ -1,14 +1,24 @@
 """Checks Rerun and P3 against what mock servers have logged, also for calls without an ID."""
 
 import math
+import re
 from collections.abc import Iterator
 from dataclasses import dataclass
+from pathlib import Path
 
 from tests.acceptance.check_work import compute_cold_prefill_us
-from tests.acceptance.digest_server import Json, Run
+from tests.acceptance.digest_server import DigestServer, Json, Run
 
 REPORT_DELAY_S = 2.0
 """The time outside faults in which a server's result is committed and reaches its client."""
+TIMESTAMP_ERROR_S = 0.25
+RESULT_LOG_PATCH = (
+    "engine/adapter/engine.py",
+    "self.requests.record_completion(request, now)",
+    "self.requests.record_completion(request, now); import os; "
+    "os.write(2, f'read result {completion.text[:29]}\\n'.encode())",
+)
+"""Makes a host log the head of each output that it has read to the end."""
 
 
 @dataclass
@@ -19,6 +29,15 @@ class AnsweredTurn:
     runs: list[Run]
     """All runs of its prompt in its tenant's cache."""
     delivered_run: Run
+
+
+def mark_unread_runs(server: DigestServer, log_directory: Path) -> None:
+    """A host's cancellation, as for a move from a slow server, can cross the end of a run."""
+    logs = "".join(path.read_text("latin-1") for path in log_directory.glob("engine-*.log"))
+    heads = set(re.findall(r"read result (\S+)", logs))
+    for runs in server.runs.values():
+        for run in runs:
+            run.is_complete &= run.head in heads
 
 
 def check_reruns(turn: AnsweredTurn, faults: list[Json]) -> Iterator[str]:
@@ -42,8 +61,12 @@ def _is_lost(turn: AnsweredTurn, run: Run, faults: list[Json]) -> bool:
         if fault["started_at"] > reported_at:
             break
         if fault["ended_at"] + REPORT_DELAY_S >= run.started_at:
-            can_lose_reply = not turn.has_id and fault["kind"] in ("kill-gateway", "pause-gateway")
-            if fault["engine_hosts"] or can_lose_reply:
+            # If the gateway fails before the result exists, the retry must join the call.
+            can_lose_reply = (
+                fault["kind"] in ("kill-gateway", "pause-gateway")
+                and fault["started_at"] > run.ended_at - TIMESTAMP_ERROR_S
+            )
+            if fault["engine_hosts"] or (can_lose_reply and not turn.has_id):
                 return True
             reported_at = max(reported_at, fault["ended_at"] + REPORT_DELAY_S)
     return False

@@ -22,6 +22,7 @@ from tests.acceptance.local import Cluster, inject_faults, resize_repeatedly
 from tests.acceptance.patching import SMALL_LOG_PATCHES, use_patched_source
 from tests.acceptance.recorder import AUTH_SETTINGS, open_recorder
 from tests.acceptance.sdk_clients import ChainedResponsesClient
+from tests.acceptance.server_log import RESULT_LOG_PATCH, mark_unread_runs
 
 SETTINGS = "[policy]\nidle_timeout_s = 6\n" + AUTH_SETTINGS
 TOPOLOGY = "--gateways 2 --schedulers 2 --shards 2"
@@ -80,6 +81,7 @@ async def check_cluster(
                 resize_repeatedly(cluster, duration_s if arguments.resize else 0, max_cell_count=1),
             )
             faults = list(read_json_lines(directory / "faults.jsonl"))
+            mark_unread_runs(server, cluster.data_directory / "logs")
             await load.check_server_logs([server], faults)
             await asyncio.to_thread(replace_by_backup, cluster, directory / "backup")
             check_backup(load, directory / "backup")
@@ -106,7 +108,7 @@ async def main() -> bool:
     arguments.directory.mkdir(parents=True)
     if arguments.url:
         return await check_deployment(arguments)
-    use_patched_source(arguments.directory, SMALL_LOG_PATCHES)
+    use_patched_source(arguments.directory, [*SMALL_LOG_PATCHES, RESULT_LOG_PATCH])
     server = DigestServer(fault_rate=0 if arguments.no_faults else SERVER_FAULT_RATE)
     async with server.serve_ports(SERVER_COUNT) as server_urls:
         options = [*TOPOLOGY.split(), "--store", arguments.store]

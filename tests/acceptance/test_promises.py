@@ -44,7 +44,7 @@ def test_stock_clients_keep_every_reply_through_faults_and_a_restore(tmp_path):
     options = ("--duration-s=25", "--agents=10", "--resize")
     output = run_module("tests.acceptance.stock_clients", tmp_path / "run", *options)
     assert read_count(output, "results read again") > 0
-    assert read_count(output, "runs on servers") > 0
+    assert read_count(output, "complete runs on servers") > 0
 
 
 def test_mutated_requests_cause_no_server_error(tmp_path):

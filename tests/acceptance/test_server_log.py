@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.acceptance.digest_server import Run
-from tests.acceptance.server_log import AnsweredTurn, check_reruns, check_service
+from tests.acceptance.digest_server import DigestServer, Run
+from tests.acceptance.server_log import AnsweredTurn, check_reruns, check_service, mark_unread_runs
 
 RUN_US = 1000 * (13 + 0.155) + 10 * 108.2
 
@@ -29,6 +29,7 @@ def build_fault(kind, started_at, ended_at):
         ([("kill-engine", 20, 25)], False),
         ([("terminate-engine", 10.5, 15)], False),
         ([("kill-scheduler", 10.5, 15)], False),
+        ([("kill-gateway", 10.5, 15)], False),
         ([("pause-store", 10.5, 19), ("kill-engine", 20, 25)], True),
     ],
 )
@@ -47,3 +48,12 @@ def test_lost_reply_or_new_request_excuses_only_a_call_without_an_id(has_id):
 def test_service_must_cover_the_logged_runs(has_id, run_count):
     assert not any(check_service([build_turn(has_id)], run_count * RUN_US))
     assert any(check_service([build_turn(has_id)], run_count * RUN_US - 10))
+
+
+@pytest.mark.parametrize(("heads", "is_excused"), [(["10", "40"], False), (["40"], True)])
+def test_run_that_its_host_has_cancelled_at_its_end_can_be_repeated(tmp_path, heads, is_excused):
+    server, turn = DigestServer(), build_turn(has_id=True)
+    server.runs["digest"] = turn.runs
+    (tmp_path / "engine-0.log").write_text("".join(f"read result {head}\n" for head in heads))
+    mark_unread_runs(server, tmp_path)
+    assert any(check_reruns(turn, [])) != is_excused
