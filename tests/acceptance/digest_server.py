@@ -74,8 +74,11 @@ def build_words(head: str, word_count: int) -> list[str]:
 
 
 def build_tool_call_id(head: str, index: int) -> str:
-    """Return an ID in vLLM's format, which a client can derive from the output."""
-    return f"chatcmpl-tool-{head[-12:]}{index:04x}"
+    """Return an ID in vLLM's format, which a client can derive from the output.
+
+    It omits the nonce, because a retry keeps the IDs that an earlier attempt has streamed.
+    """
+    return f"chatcmpl-tool-{head[:12]}{index:04x}"
 
 
 def _iterate_deltas(body: Json) -> Iterator[Json]:
