@@ -32,7 +32,9 @@ class Checker(Index):
         self.require("No process exits by itself", not self.events["exit"], self.events["exit"])
         self.require("No process logs a traceback", not record["tracebacks"], record["tracebacks"])
         for event in self.events["drain"]:
-            self.require("P4 all calls end after the faults", not event["pending_count"], event)
+            worked_at = max(line["time_unix_s"] for line in record["ledger"] if line["service_us"])
+            has_ended = not event["pending_count"] and worked_at < event["work_deadline"]
+            self.require("P4 all calls end after the faults", has_ended, event)
         for event in self.requests:
             self.check_status(event)
             if event["path"].startswith("/v1/programs") and not event.get("is_foreign"):
@@ -337,7 +339,8 @@ class Checker(Index):
             )
         for other in self.operations[event["operation"]] if not event["has_id"] else ():
             result = self.final_results[get_program_key(other)].get(other.get("call"), {})
-            if result.get("status") == "completed" and not result["output"].get("tool_calls"):
+            is_answer = result.get("status") == "completed" and other["start"] < event["end"]
+            if is_answer and not result["output"].get("tool_calls"):
                 return True  # An answer that the client has missed can have ended the program.
         is_follow_up = self.must_continue_program(event)
         return not (is_follow_up or (key[1] and key[1] == event["previous_program"]))

@@ -128,13 +128,27 @@ class Planter:
         fault = {"kind": "fault", "node": host, "role": "host", "action": action}
         self.record["events"].append(fault | {"start": start, "end": start + duration_s})
 
-    def repeat_run_for_retry(self):
-        """A marked retry follows a timeout in mid-run, and should have joined."""
-        reply, run = self.repeat_run(1, has_id=False)
+    def repeat_run_for_retry(self, delay_s=1, gateway_action=None, end_offset_s=None):
+        """A marked retry follows a timeout or a gateway's fault in mid-run, and had to join."""
+        reply, run = self.repeat_run(delay_s, has_id=False)
+        ended_at = run["time"] + 0.1 if end_offset_s is None else run["end"] + end_offset_s
+        if gateway_action:
+            fault = {"kind": "fault", "node": reply["gateway"], "role": "gw"}
+            fault |= {"action": gateway_action, "start": ended_at, "end": ended_at + 3}
+            self.record["events"].append(fault)
         reply["is_marked"] = True
         timeout = {"status": 0, "is_done": False, "text": "", "has_clean_end": False}
-        self.record["events"].append(reply | timeout | {"end": run["time"] + 0.1})
+        self.record["events"].append(reply | timeout | {"end": ended_at})
         self.record["events"][-1].pop("final_texts", None)
+
+    def reject_follow_up(self):
+        """A follow-up without an ID gets 429, and its resend ends the program."""
+        checker = self.checker
+        reply = self.find_reply(
+            lambda e: checker.must_continue_program(e) and not e["tool_ids"], has_id=False
+        )
+        start = reply["start"] - 1
+        self.reject_request(reply | {"program": None, "call": None}, start=start, end=start + 0.1)
 
     def hide_service_of_resent_call(self):
         """The server has worked more for a call without any ID, which took two requests."""
@@ -176,8 +190,8 @@ class Planter:
         for line in self.record["servers"]:
             line["salt"] = "shared"
 
-    def reject_request(self, event):
-        self.append_copy(event, status=429, retry_after="1", is_done=False, text="")
+    def reject_request(self, event, **changes):
+        self.append_copy(event, status=429, retry_after="1", is_done=False, text="", **changes)
 
     def get_final_usage(self):
         rows = self.find_request(lambda e: e["path"] == "/v1/usage")["body"]["tenants"]
@@ -230,6 +244,9 @@ DEFECTS = {
     "P4 all calls end after the faults": lambda p: p.checker.events["drain"][0].update(
         pending_count=1
     ),
+    "P4 all calls end after the faults / late": lambda p: p.checker.events["drain"][0].update(
+        work_deadline=0
+    ),
     "P4 an admitted call is not rejected": lambda p: p.reject_request(p.find_reply()),
     "P4 every admitted call becomes final": lambda p: next(
         iter(p.checker.final_states.values())
@@ -243,6 +260,7 @@ DEFECTS = {
     "P4 only a new program gets 429": lambda p: p.reject_request(
         p.find_admission(lambda e: e["dependencies"])[1]
     ),
+    "P4 only a new program gets 429 / follow-up": lambda p: p.reject_follow_up(),
     "P5 a program gets a token within the bound": lambda p: p.delay_tokens(),
     "P5 a program gets a token within the bound / raised": lambda p: p.delay_tokens(1000, 0),
     "P5 a program gets a token within the bound / excessive": lambda p: p.delay_tokens(10**6, -60),
@@ -264,6 +282,15 @@ DEFECTS = {
     "Rerun without an ID only after a fault or a lost reply": lambda p: p.repeat_run(3, False),
     "Rerun without an ID only after a fault or a lost reply / retry": lambda p: (
         p.repeat_run_for_retry()
+    ),
+    "Rerun without an ID only after a fault or a lost reply / kill": lambda p: (
+        p.repeat_run_for_retry(3, "kill")
+    ),
+    "Rerun without an ID only after a fault or a lost reply / pause": lambda p: (
+        p.repeat_run_for_retry(3, "pause")
+    ),
+    "Rerun without an ID only after a fault or a lost reply / timeout": lambda p: (
+        p.repeat_run_for_retry(3, end_offset_s=-0.7)
     ),
     "Rerun overlaps only after a cut-off": lambda p: p.repeat_run(0.1),
     "Stream deltas equal the final event": lambda p: p.find_reply(

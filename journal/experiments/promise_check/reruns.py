@@ -1,7 +1,6 @@
 """Decides which faults, and which requests without an ID, explain a call's next run on a server."""
 
-import math
-
+from .fleet import PROCESS_FAULTS
 from .record import get_error_code, is_rejected
 
 REPORT_DELAY_S = 2
@@ -11,6 +10,8 @@ MIN_DURATIONS_S = {"pause": 2, "isolate": 1, "partial": 1, "oneway": 1}
 DRAIN_TIMEOUT_S = 10
 CANCELLATION_DELAY_S = 10
 """After its client has disconnected, a call without an ID waits this long for a retry."""
+CLOSE_DELAY_S = 0.25
+"""The time in which a shard learns that a client has left, or that a gateway has failed."""
 SHARD_ROLES = ("db", "sch", "all")
 
 
@@ -43,10 +44,13 @@ def list_causes(index, run, retried_at):
                 continue
         elif fault["node"] != host and fault["role"] != "all":
             continue
-        is_long = fault["end"] - fault["start"] >= MIN_DURATIONS_S.get(action, 0)
-        if is_long and overlaps(fault, run["time"], end):
+        if is_long(fault) and overlaps(fault, run["time"], end):
             causes.append(fault)
     return causes
+
+
+def is_long(fault):
+    return fault["end"] - fault["start"] >= MIN_DURATIONS_S.get(fault["action"], 0)
 
 
 def is_overtaken(index, run, other):
@@ -55,6 +59,7 @@ def is_overtaken(index, run, other):
     return run["outcome"] != "completed" and any(
         fault["node"] in nodes
         and fault["action"] not in ("kill", "terminate")
+        and is_long(fault)
         and fault["start"] < other["time"]
         and overlaps(fault, run["time"], run["time"])
         for fault in index.faults
@@ -70,23 +75,34 @@ def can_start_call(index, requests, run, retried_at):
     ]
     for request in unanswered:
         faults = [f for f in index.faults if overlaps(f, request["start"], retried_at)]
-        has_gateway_fault = any(fault["node"] == request["gateway"] for fault in faults)
+        gateway_faults = [fault for fault in faults if fault["node"] == request["gateway"]]
+        left_at = min(item["end"] for item in unanswered)
         if get_error_code(request) in ("stream_diverged", "call_failed", "call_cancelled"):
-            is_allowed = request["end"] > run["time"]
-        elif run["outcome"] == "completed" and (
-            has_gateway_fault or abs(request["end"] - run["end"]) < 1
-        ):
-            is_allowed = True  # The limit "Lost replies".
-        elif not request["is_marked"] and (
+            if request["end"] > run["time"]:
+                return True
+            continue
+        if not request["is_marked"] and (
             request["text"]
             or request["reasoning"]
-            or has_gateway_fault
+            or gateway_faults
             or any(fault["role"] in SHARD_ROLES for fault in faults)
         ):
             is_allowed = True
         else:  # The resend can have reached the shard too late.
-            left_at = min((item["end"] for item in unanswered), default=math.inf)
-            is_allowed = has_gateway_fault and retried_at > left_at + CANCELLATION_DELAY_S
-        if is_allowed:
+            is_allowed = gateway_faults and retried_at > left_at + CANCELLATION_DELAY_S
+        if is_allowed or can_miss_result(request, run, gateway_faults, retried_at):
             return True
     return False
+
+
+def can_miss_result(request, run, gateway_faults, retried_at):
+    """Return whether the limit "Lost replies" or "Late requests" applies to `request`."""
+    if run["outcome"] != "completed":
+        return False
+    if any(fault["action"] not in PROCESS_FAULTS for fault in gateway_faults):
+        return True  # The network can have withheld the client's close.
+    written_at = run["end"] - CLOSE_DELAY_S
+    return written_at < retried_at and (
+        written_at < request["end"] < run["end"] + 1
+        or any(written_at < fault["start"] for fault in gateway_faults)
+    )

@@ -15,6 +15,7 @@ import aiohttp
 from .clients import Clients, map_bounded
 from .fleet import MOCK_MODELS, SIMULATED_MODELS, Fleet, wait_until
 
+SILENT_GATEWAY_TIMEOUT_S = 600
 CLIENT_COUNT = 110
 SURGE_PROGRAM_COUNT = 500
 ROLES = ("sch", "gw", "host")
@@ -222,11 +223,13 @@ class Scenario:
             cluster = await self.read_cluster()
             return cluster.get("waiting_call_count") == cluster.get("running_call_count") == 0
 
+        # Only a call without an ID whose request is gone can wait for longer, and it does no work.
+        work_deadline = time.time() + 90
         try:
-            await wait_until(is_idle, 90, "the calls did not end")
+            await wait_until(is_idle, 90 + SILENT_GATEWAY_TIMEOUT_S, "the calls did not end")
         except TimeoutError:
             pending.add(None)
-        self.record_event(kind="drain", pending_count=len(pending))
+        self.record_event(kind="drain", pending_count=len(pending), work_deadline=work_deadline)
         keys = set(clients.programs)
         for path in Path("ledger").iterdir():
             lines = map(json.loads, path.read_text().split("\n")[:-1])
