@@ -9,7 +9,7 @@ if the gateway's scheduler paused briefly, and 2 of 30 otherwise. No release had
 instead of six, and took a tool call ID with another one for that of another session. A fleet that began with one cell also seemed to have no
 fallback at all.
 
-**Fix.** The roots that select a call ID's program no longer depend on the map. A call without an ID waits for the fleet's map, for at most 6 s.
+**Fix.** The roots that select a call ID's program no longer depend on the map. A call without an ID [waits](new-gateway-computes-former-retry-key.md) for the fleet's map.
 
 **Cost.** A follow-up of a diverted session lists sixteen roots also in a fleet without a resize, which takes about 30 µs.
 

@@ -96,10 +96,10 @@ def list_conversations_of_added_cell(fleet):
     return [item for item in conversations if slot_map.locate_program("t", item.root)[0] == 1]
 
 
-def send_to_new_gateway(fleet, requests):
+def send_to_new_gateway(fleet, requests, silence_s=1.5):
     """Return the tasks of `requests`, which the gateway reads before the fleet's slot map."""
     for spec in fleet.list_specs(None, ["scheduler"]):
-        fleet.processes[spec.name].pause(1.5)
+        fleet.processes[spec.name].pause(silence_s)
     for spec in fleet.list_specs(0, ["gateway"]):
         fleet.restart_process(spec.name)
     fleet.simulation.run_for(1)
@@ -120,7 +120,10 @@ def test_new_gateway_of_a_resized_fleet_finds_the_call_ids_of_diverted_sessions(
     assert [task.result().body for task in tasks] == bodies
 
 
-def test_new_gateway_of_a_resized_fleet_finds_the_diverted_call_of_a_retry(resized_fleet):
+@pytest.mark.parametrize("silence_s", [1.5, 9])
+def test_new_gateway_of_a_resized_fleet_finds_the_diverted_call_of_a_retry(
+    resized_fleet, silence_s
+):
     fleet = resized_fleet
     conversation = list_conversations_of_added_cell(fleet)[0]
     start_outage(fleet)
@@ -128,4 +131,20 @@ def test_new_gateway_of_a_resized_fleet_finds_the_diverted_call_of_a_retry(resiz
     first, retry = start_long_call(fleet, conversation)
     end_outage(fleet)
     first.get_loop().kill()
-    assert count_new_calls(fleet, send_to_new_gateway(fleet, [retry]), call_ids) == 1
+    assert count_new_calls(fleet, send_to_new_gateway(fleet, [retry], silence_s), call_ids) == 1
+
+
+@pytest.mark.parametrize("silence_s", [1.5, 9])
+@pytest.mark.parametrize("header", ["x-session-id", "x-program-id"])
+def test_new_gateway_joins_a_retry_that_has_an_ignored_field(fleet, header, silence_s):
+    call_ids = set(list_ledger_calls(fleet))
+    conversation = Conversation("reply", "name")
+    request, retry = (
+        conversation.build_request({header: "name"} | headers, tokens=2000)
+        for headers in ({}, RETRY_HEADERS)
+    )
+    request.body["user"] = retry.body["user"] = "alice"
+    first = start_request(fleet, request)
+    fleet.simulation.run_for(1)
+    first.get_loop().kill()
+    assert count_new_calls(fleet, send_to_new_gateway(fleet, [retry], silence_s), call_ids) == 1

@@ -104,14 +104,13 @@ def list_locations(owners: Owners, tenant: str, root: str) -> list[Location]:
     return [locate_root(owners, tenant, item) for item in (root, *fallback_roots)]
 
 
-def is_awaiting_slot_map(owners: Owners, tenant: str, root: str) -> bool:
-    """Return whether a new gateway has only the configuration's map, which has no resize."""
+def has_slot_map(owners: Owners, tenant: str, root: str) -> bool:
+    """Return whether the gateway has the fleet's map, which can be the configuration's."""
     if owners.slot_map.version:
-        return False
+        return True
     locations = list_locations(owners, tenant, root)
     links = (owners.cells.use_link(cell) for item in locations for cell in item.list_cells())
-    has_map = any(link.directory.has_current_map() for link in links)
-    return not (has_map or locations[0].is_lost_for(OUTAGE_TIMEOUT_S))
+    return any(link.directory.has_current_map() for link in links)
 
 
 def locate_root(owners: Owners, tenant: str, root: str) -> Location:

@@ -59,6 +59,10 @@ OUTAGE_CHECK_INTERVAL_S = 0.5
 T = TypeVar("T")
 
 
+def get_root_version(gateway: Gateway) -> int:
+    return min(gateway.owners.slot_map.get_fleet_version(), CANONICAL_KEY_VERSION)
+
+
 class CompletionSender(CallSender):
     identity: RequestIdentity
     """`set_identity` sets this and the next attribute."""
@@ -74,7 +78,7 @@ class CompletionSender(CallSender):
         self.explicit_program_id = find_header_id(headers, PROGRAM_ID_HEADERS)
         self.session = None if self.explicit_program_id else find_session(headers)
         self.api = api
-        self.root_version = min(gateway.owners.slot_map.get_fleet_version(), CANONICAL_KEY_VERSION)
+        self.root_version = get_root_version(gateway)
         self.decode = api.create_decoder(gateway, exchange)
         if call_id := find_header_id(headers, CALL_ID_HEADERS):
             self.request_hash = gateway.prompts.hash.hash_request(exchange.path, exchange.body)

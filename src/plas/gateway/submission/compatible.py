@@ -19,9 +19,9 @@ from plas.gateway.compatible.programs import (
     select_root,
 )
 from plas.gateway.compatible.requests import Api, CompletionRequest, Parent
-from plas.gateway.compatible.sender import CompletionSender
+from plas.gateway.compatible.sender import CompletionSender, get_root_version
 from plas.gateway.context import Gateway
-from plas.gateway.fallback_roots import is_awaiting_slot_map, locate_root, wait_while
+from plas.gateway.fallback_roots import OUTAGE_TIMEOUT_S, has_slot_map, locate_root, wait_while
 from plas.gateway.http.exchange import Exchange, HttpError
 from plas.gateway.identifiers import (
     PROXY_REQUEST_ID_HEADER,
@@ -79,6 +79,7 @@ class Submission(CompletionSender):
             raise
 
     def _translate_and_submit(self, rejection: HttpError | None) -> Steps[None]:
+        has_fleet_map = self.gateway.owners.slot_map.version > 0
         try:
             if rejection is not None:
                 raise rejection
@@ -88,7 +89,29 @@ class Submission(CompletionSender):
             if not self.has_generated_id and self.identify():
                 yield from self._look_up_rejected_request(error)
             raise
+        if self.has_generated_id and not has_fleet_map:
+            yield from self._wait_for_slot_map(submit.program_id)
+            # The retry key depends on the fleet version.
+            if self.root_version < (root_version := get_root_version(self.gateway)):
+                self.root_version = root_version
+                yield from self._translate_and_submit(None)
         yield from self._look_up_and_submit(request, submit)
+
+    def _wait_for_slot_map(self, program_id: str) -> Steps[None]:
+        """A new gateway has only the configuration's map, without resizes or a fleet version."""
+        owners, root = self.gateway.owners, get_root(program_id)
+        has_map = partial(has_slot_map, owners, self.tenant, root)
+
+        def can_arrive() -> bool:
+            location = locate_root(owners, self.tenant, root)
+            return not (has_map() or location.is_lost_for(OUTAGE_TIMEOUT_S))
+
+        if can_arrive():
+            yield partial(self.start_task, partial(wait_while, can_arrive))
+        if not has_map():  # A lookup has the timeout and the limits of any request for a shard.
+            yield self.send(self._build_lookup(program_id, self.call_id))
+        if can_arrive():  # The shard's reply can precede the map.
+            yield partial(self.start_task, partial(wait_while, can_arrive))
 
     def _look_up_and_submit(self, request: CompletionRequest, submit: Submit) -> Steps[None]:
         if not self.has_generated_id and self.is_inferred:
@@ -97,11 +120,6 @@ class Submission(CompletionSender):
                 yield from self._look_up_other_roots(request, submit)
         elif self.has_generated_id and (submit.root_version or submit.requires_program):
             yield from self._probe_former_root(request, submit)
-        if self.has_generated_id and self.is_inferred and not self.gateway.owners.slot_map.version:
-            root = get_root(submit.program_id)
-            is_awaiting = partial(is_awaiting_slot_map, self.gateway.owners, self.tenant, root)
-            if is_awaiting():
-                yield partial(self.start_task, partial(wait_while, is_awaiting))
         if self._can_be_diverted(request, submit):
             probe = partial(self._probe, request)
             diversion = Diversion(self, request.call, submit, probe, self._add_whole_prompt)
