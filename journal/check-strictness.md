@@ -106,8 +106,22 @@ Two runs of `promise_check` had 91,477 requests and 210 faults. Three rules were
 an answer that a client has missed can end its program, so the resend can get 429; a paused server logs an abandoned request after its retry.
 With the final rules both records pass, and the second one shows all 57 planted defects.
 
-Once, a marked retry ran beside its first request, which a partition of its gateway had delayed. The rule takes any fault of that gateway for a lost reply.
+Once, a marked retry ran beside its first request, which a partition of its gateway had delayed. That is [unavoidable](retries-without-ids.md#what-cannot-be-known), and now part of the limit "Late requests".
 The simulation of one shard still compares only the number of reruns with that of lost attempts. The fleet simulation checks no rerun within a program.
+
+### Review of these checks
+
+Another model planted further defects, and repeated the runs of CI. The three histories were legal, but two of their rules excused more.
+
+| Finding | Change |
+|---|---|
+| `promise_check` missed a marked retry that did not join after its gateway's kill or pause in mid-run, or after a timeout 0.7 s before the run's end | A reply counts as lost only from 0.25 s before that end, or after a network fault of the gateway. `stock_clients` has the same rule, and reports a gateway that ignores the retry's mark |
+| It missed a follow-up's 429 if a later resend ended the program | The missed answer's request must precede the 429 |
+| It reported nine calls without an ID that still waited 130 s after the last fault. api.md allows 600 s | It waits that much longer, and allows work only in the first 90 s |
+| `stock_clients` reported a rerun in one of five runs. The host had ended the attempt as the server finished it, probably for a move from a slow server | Only a run whose end the host has read counts. A patch makes the host log that |
+| It reported a wrong prompt, because a retry now [keeps streamed tool call IDs](bugs/retry-changes-tool-call-id.md), also with another output | The mock derives the IDs from the prompt alone. With more server faults, 2 reports became 0 |
+
+`stock_clients` does not judge why a host has cancelled a run. The native load does, on simulated engines.
 
 ## Growth with the default settings
 

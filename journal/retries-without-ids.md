@@ -56,6 +56,9 @@ a new one, so no protocol is right in both, and plas runs the call again. That l
 - a client that times out as the gateway writes the result, or whose close the network withholds until then;
 - a gateway that fails between its answer to the probe and its write, which is one round trip and was up to 2.25 s.
 
+A request that the network delays until about its retry is indistinguishable from another client's, as long as its close has not arrived.
+With a request that came 50 ms after its retry, a server ran both in 0 of 8 tries if the close came with it, in 4 of 8 if it came 1 ms later, and in all 8 after 10 ms.
+
 A scheduler that fails between a result's commit and its send leaves that knowledge only in the gateway. The gateway resends the request
 or repeats its report of the request's end until an owner has lasted for 10 s, so the result is lost to a retry only if the gateway fails too.
 A result that a retry has claimed stays in the log under the retry's own ID
