@@ -38,5 +38,5 @@ def configure_logging(level: str) -> None:
     logging.basicConfig(handlers=[handler], level=logging.WARNING)
     logging.getLogger("plas").setLevel(level.upper())
     logging.captureWarnings(True)
-    if path := os.environ.get(FAILURE_LOG_VARIABLE):
+    if (path := os.environ.get(FAILURE_LOG_VARIABLE)) and not failures.logger.handlers:
         failures.logger.addHandler(logging.FileHandler(path, delay=True))
