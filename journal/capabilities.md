@@ -13,7 +13,9 @@ of the calls with tools. One without a chat template was not enrolled at all, al
 - A gateway does not know the tools that a native call inherits from its parent. An incapable host returns such a call once.
 - vLLM is tested at its enrolment, and SGLang states its parser. Any other server is tested after its first rejection of a call
   with tools, which is then retried. The wording of that rejection decides nothing, because an error can quote a tenant's input.
-  Nor does a variant's rejection, because a router's variants are separate models.
+  The server's own model decides, because a router's variants are separate models. After a variant's rejection, it is tested only if
+  that variant rejects a test too, since a router can unload the variant for it. Never testing it then left half of an adapter's calls
+  with 400 for good, beside a server that accepted them.
 
 **Options that were not built,** and so have no numbers:
 

@@ -124,3 +124,23 @@ def test_variant_that_rejects_tools_does_not_mark_its_server(fleet):
     assert post_request(fleet, model="tiny", messages=messages, tools=TOOLS).status_code == 422
     assert send_chats(fleet, tools=TOOLS) == {200}
     assert count_tasks(servers[0]) > 0
+
+
+def test_rejection_of_a_variant_shows_that_a_generic_server_lacks_a_tool_parser(fleet):
+    servers = fleet.create_servers(2)
+    for server in servers:
+        server.model["owned_by"], server.adapters = "other", [{"id": "tiny"}]
+    servers[0].is_valid = lambda body: "tools" not in body
+    fleet.start("--server-concurrency=2", "--shards=1")
+    assert send_chats(fleet, model="tiny", tools=TOOLS) == {200}
+    wait_for_problem(fleet, f"server {servers[0].url} rejects requests with tools")
+
+
+def test_invalid_request_for_a_variant_causes_no_tool_test_of_another_model(fleet):
+    """A router would unload the variant for that."""
+    [server] = fleet.create_servers(1)
+    server.model["owned_by"], server.adapters = "other", [{"id": "tiny"}]
+    server.is_valid = lambda body: "task" not in str(body["messages"])
+    fleet.start("--shards=1")
+    assert send_chats(fleet, model="tiny", tools=TOOLS) == {422}
+    assert {body["model"] for body in server.requests if "tools" in body} == {"tiny"}

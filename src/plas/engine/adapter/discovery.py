@@ -230,15 +230,20 @@ def can_reject_tools(error: ServerError) -> bool:
     return is_rejection or any(text in str(error) for text in MISSING_PARSER_TEXTS)
 
 
-async def probe_tools(client: ServerClient, info: ServerInfo) -> None:
-    """Record it in `info` if the server rejects a request only for tools. Raises `ServerError`."""
-    option = TOOL_PARSER_OPTIONS.get(info.kind, "a tool call parser")
+async def rejects_tools(client: ServerClient, info: ServerInfo, model: str = "") -> bool:
+    """Return whether the server rejects a test request only for tools. Raises `ServerError`."""
     try:
-        is_rejected = await send_probe(client, info, tools=PROBE_TOOLS) is None
+        is_rejected = await send_probe(client, info, tools=PROBE_TOOLS, model=model) is None
     except ServerError as error:
         if not (is_rejected := can_reject_tools(error)):
             raise
-    if is_rejected and await send_probe(client, info) is not None:
+    return is_rejected and await send_probe(client, info, model=model) is not None
+
+
+async def probe_tools(client: ServerClient, info: ServerInfo) -> None:
+    """Record it in `info` if the server's own model `rejects_tools`. Raises `ServerError`."""
+    option = TOOL_PARSER_OPTIONS.get(info.kind, "a tool call parser")
+    if await rejects_tools(client, info):
         warning = f"rejects requests with tools; start it with {option}"
         if not info.missing_capabilities:  # A concurrent probe can have recorded it.
             info.record_missing_capability(TOOLS_CAPABILITY, warning)

@@ -30,6 +30,7 @@ from plas.engine.adapter.discovery import (
     can_reject_tools,
     fetch_models,
     probe_tools,
+    rejects_tools,
     select_model,
     send_probe,
     send_probe_variants,
@@ -193,11 +194,12 @@ class CircuitBreaker:
         info = self._info
         if info.are_tools_tested or info.missing_capabilities or not can_reject_tools(error):
             return
-        if variant and self._has_independent_variants():
-            return
+        model = info.variants.get(variant, "") if self._has_independent_variants() else ""
         with contextlib.suppress(ServerError, TimeoutError):  # The next error repeats the test.
             async with asyncio.timeout(CANARY_TIMEOUT_S):
-                await probe_tools(self._client, info)
+                # The variant is first, because a router can unload it for the server's own model.
+                if not model or await rejects_tools(self._client, info, model):
+                    await probe_tools(self._client, info)
         if info.missing_capabilities:
             logger.warning("%s", info.missing_capabilities[TOOLS_CAPABILITY])
             self._report_offer()
