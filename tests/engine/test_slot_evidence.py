@@ -149,3 +149,58 @@ def test_silent_stream_stays_while_the_reports_show_steps_within_its_limit(
         harness.advance_time(1.0)
         tracker.record_load(ServerLoad(running_count, 0, int(10 * harness.now)), harness.now)
     assert harness.now == pytest.approx(deadline_s, abs=3)
+
+
+def report_queue(requests, used_tokens):
+    """Return a tracker that has seen a queue behind 4 running requests for 5 s."""
+    tracker = LoadTracker(requests)
+    for now in range(5):
+        tracker.record_load(ServerLoad(4, 9, 400 * now, used_tokens=used_tokens), now)
+    assert requests.slots.count == 4
+    return tracker
+
+
+@pytest.mark.parametrize(
+    ("full_tokens", "prompt_tokens", "later_load", "expected_slots"),
+    [
+        pytest.param(90_000, 10, (4, 0, 400), SLOT_COUNT, id="cleared cache"),
+        pytest.param(90_000, 10, (4, 0, 30_000), 9, id="smaller requests"),
+        pytest.param(40_000, 70_000, (4, 0, 400), SLOT_COUNT, id="large queued prompt"),
+        pytest.param(90_000, 10, (4, 0, 70_000), 4, id="nearly full cache"),
+        pytest.param(90_000, 10, (1, 0, 22_000), 4, id="fewer requests of the same size"),
+        pytest.param(90_000, 10, (0, 0, 0), 4, id="no request of known size"),
+        pytest.param(90_000, 10, (4, 1, 400), 4, id="queue"),
+        pytest.param(40_000, 10, (4, 0, 400), 4, id="queue beside free cache space"),
+    ],
+)
+def test_slots_that_a_full_cache_has_lowered_follow_the_size_of_the_requests(
+    full_tokens, prompt_tokens, later_load, expected_slots
+):
+    harness = Harness(max_num_seqs=SLOT_COUNT)
+    harness.reported_prompt_tokens = prompt_tokens
+    harness.dispatch_call(0, prompt=pack_segment(0, prompt_tokens))
+    tracker = report_queue(harness.engine.requests, full_tokens)
+    harness.engine.end_attempt(0, "aborted", "cancelled", 5.0)
+    running_count, waiting_count, used_tokens = later_load
+    tracker.record_load(ServerLoad(running_count, waiting_count, 2000, used_tokens=used_tokens), 5)
+    assert harness.engine.requests.slots.count == expected_slots
+
+
+def test_prompt_that_is_partly_prefilled_counts_as_a_large_request():
+    harness = Harness(max_num_seqs=SLOT_COUNT)
+    tracker = report_queue(harness.engine.requests, 90_000)
+    harness.dispatch_call(0, prompt=pack_segment(0, 22_000))
+    tracker.record_load(ServerLoad(1, 0, 2000, used_tokens=2000), 5)
+    assert harness.engine.requests.slots.count == 4
+
+
+def test_waiting_calls_start_once_a_full_cache_has_cleared(create_server):
+    server = create_server("vllm")
+    server.report_load = lambda: format_metrics(4, 9, 400 * server.now, 0.9 * CONTEXT_TOKENS)
+    server.dispatch_call(0)
+    server.run_for(10)
+    assert get_state(server) == ({}, 4)
+    server.report_load = lambda: format_metrics(len(server.responses), 0, 400 * server.now, 100)
+    for attempt_id in range(1, 12):
+        server.dispatch_call(attempt_id)
+    assert (server.get_outcomes(), len(server.responses)) == ({}, 12)

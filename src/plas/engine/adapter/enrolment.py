@@ -250,9 +250,11 @@ class Enrolment:
             await asyncio.sleep(compute_tick_delay_s(POLL_INTERVAL_S))
             now = clock.get_time()
             if tracker.needs_load(now) or engine.recomputes.can_exceed_cache(now):
-                load = await self._poll_load()
+                load, slot_count = await self._poll_load(), engine.requests.slots.count
                 if step_s := tracker.record_load(load, clock.get_time()):
                     self._host.update_engine(engine, partial(engine.accept_step_time, step_s))
+                elif engine.requests.slots.count > slot_count:
+                    self._host.update_engine(engine, engine.advance)
             _log_tier_change(engine.spec, tiers)
             tiers = engine.spec.tiers
 

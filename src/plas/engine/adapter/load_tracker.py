@@ -88,6 +88,10 @@ class LoadTracker:
         if (waiting_count := load.waiting_count - max(loading_count, load.deferred_count)) <= 0:
             queued.clear()
             self._largest_batch = max(self._largest_batch, load.running_count)
+            # The report omits the rest of a prompt that is being prefilled.
+            used_tokens = load.count_used_tokens(self._requests.cache_tokens)
+            used_tokens = max(used_tokens, self._requests.cache.count_pinned_tokens())
+            slots.fit_to_cache(load.running_count, used_tokens)
             slots.increase(load.running_count, now)
             return
         queued.append(sample)
@@ -99,8 +103,20 @@ class LoadTracker:
         is_growing = max(batch_sizes[-2:]) > max(batch_sizes[:-2])
         if has_output and not (is_growing or self._is_prefilling()):
             self._largest_batch = max(batch_sizes)
-            slots.decrease(self._largest_batch, QUEUED_DELAY_S, now)
+            full_tokens = self._count_full_cache_tokens()
+            slots.decrease(self._largest_batch, QUEUED_DELAY_S, now, full_cache_tokens=full_tokens)
             slots.full_count, self._requests.queued_count = self._largest_batch, waiting_count
+
+    def _count_full_cache_tokens(self) -> int:
+        """Return the used tokens in the `_queued` samples, or 0 if the queued requests fit.
+
+        Another client's request, or one that the server has preempted, can need half of the cache.
+        """
+        cache_tokens = self._requests.cache_tokens
+        used_tokens = max(item.load.count_used_tokens(cache_tokens) for item in self._queued)
+        prompt_sizes = [item.prompt_tokens for item in self._requests.prefilling.values()]
+        needed_tokens = max([cache_tokens // 2, *prompt_sizes])
+        return used_tokens if used_tokens + needed_tokens > cache_tokens else 0
 
     def _is_prefilling(self) -> bool:
         """Return whether prefills can explain the queue in all of the `_queued` samples."""
