@@ -223,7 +223,8 @@ def _append_output(messages: list[ChatMessage], output: Call) -> None:
 def _copy_prompt(
     call: CallInput, new_instructions: str, previous: ResponseId, parts: list[PromptPart]
 ) -> CallInput:
-    if (output := parts[-1].output) and output.recovery_version != previous.recovery_version:
+    output = parts[-1].output if parts else None
+    if output and output.recovery_version != previous.recovery_version:
         raise build_previous_response_error(ROLLED_BACK_CAUSE)
     messages: list[ChatMessage] = []
     for part in parts:
