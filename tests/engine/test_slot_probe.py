@@ -24,7 +24,9 @@ class SlottedServer(VirtualServer):
         self.slot_count, self.rejects_requests = slot_count, rejects_requests
         self.running_limits, self.sent_limits = [], []
         """The `max_tokens` of each request."""
-        self.waiting_count = self.token_count = 0
+        self.waiting_limits = []
+        self.token_count = 0
+        self.short_ids = set()
         self.probe_priorities = set()
         self.is_delayed = lambda _priority: False
         """Whether a request waits although a slot is free."""
@@ -34,7 +36,7 @@ class SlottedServer(VirtualServer):
         super().__init__("vllm", **{"max_num_seqs": None} | fields)
         self.report_load = lambda: (
             f"vllm:num_requests_running {len(self.running_limits) // self.replica_count}\n"
-            f"vllm:num_requests_waiting {self.waiting_count}\n"
+            f"vllm:num_requests_waiting {len(self.waiting_limits)}\n"
             f"vllm:generation_tokens_total {self.token_count}\n"
             f"vllm:kv_cache_usage_perc {self.get_cache_usage()}\n"
         )
@@ -45,14 +47,14 @@ class SlottedServer(VirtualServer):
         if max_tokens == PROBE_TOKENS:
             self.probe_priorities.add(priority)
         self.sent_limits.append(max_tokens)
-        self.waiting_count += 1
+        self.waiting_limits.append(max_tokens)
         try:
-            while len(self.running_limits) >= self.slot_count or self.is_delayed(priority):
+            while not self._has_slot(max_tokens) or self.is_delayed(priority):
                 if self.rejects_requests:
                     raise ServerError("HTTP 503", 503)
                 await asyncio.sleep(TICK_S)
         finally:
-            self.waiting_count -= 1
+            self.waiting_limits.remove(max_tokens)
         self.running_limits.append(max_tokens)
         try:
             for token_count in range(1, max_tokens + 1):
@@ -63,10 +65,25 @@ class SlottedServer(VirtualServer):
         finally:
             self.running_limits.remove(max_tokens)
 
+    def _has_slot(self, max_tokens):
+        """A waiting probe gets the next free slot."""
+        probe_count = 0 if max_tokens == PROBE_TOKENS else self.waiting_limits.count(PROBE_TOKENS)
+        return len(self.running_limits) + probe_count < self.slot_count
+
     def start_streams(self, stream_count, first_id=0):
         for attempt_id in range(first_id, first_id + stream_count):
             self.dispatch_call(attempt_id, max_tokens=LONG_TOKENS, is_streaming=True)
         self.run_for(3)
+
+    def run_short_calls(self, open_count, duration_s):
+        """Keep `open_count` short calls open."""
+        end_at = self.now + duration_s
+        while self.now < end_at:
+            if len(self.short_ids - self.get_outcomes().keys()) < open_count:
+                self.short_ids.add(attempt_id := 1000 + len(self.short_ids))
+                self.dispatch_call(attempt_id, max_tokens=3, is_streaming=True)
+            else:
+                self.run_for(TICK_S)
 
     def list_statuses(self):
         return [report for report in self.engine.reports if isinstance(report, EngineStatus)]
@@ -110,6 +127,34 @@ def test_measurement_rises_after_a_temporary_queue():
         assert not server.list_statuses()[-1].excluded_tenants
         server.start_streams(10, first_id=10)
         assert server.running_limits == [LONG_TOKENS] * 15
+
+
+@pytest.mark.parametrize("open_count", [2, 10])
+def test_probe_in_the_slot_of_an_ended_call_keeps_the_limit(open_count):
+    with closing(SlottedServer(8)) as server:
+        server.start_streams(10)
+        earlier_count = len(server.list_statuses())
+        server.run_short_calls(open_count, 1.5 * MAX_RETRY_DELAY_S)
+        statuses = server.list_statuses()[earlier_count - 1 :]
+        assert all(item.excluded_tenants and item.blocked_s for item in statuses)
+
+
+def test_queue_that_probes_have_caused_starts_no_early_round():
+    with closing(SlottedServer(8)) as server:
+        server.start_streams(10)
+        server.run_short_calls(2, 1.5 * MAX_RETRY_DELAY_S)
+        earlier_count = server.sent_limits.count(PROBE_TOKENS)
+        server.run_short_calls(2, MAX_RETRY_DELAY_S)
+        assert server.sent_limits.count(PROBE_TOKENS) - earlier_count <= server.slot_count
+
+
+def test_limit_is_measured_beside_a_queue_of_short_calls():
+    with closing(SlottedServer(8)) as server:
+        server.start_streams(7)
+        server.run_short_calls(10, 4)
+        server.dispatch_call(7, max_tokens=LONG_TOKENS, is_streaming=True)
+        server.run_short_calls(10, 4)
+        assert server.list_statuses()[-1].excluded_tenants == ("t",)
 
 
 def test_probes_pass_the_prefills_that_keep_a_queue_busy():

@@ -61,6 +61,7 @@ class _Round:
         """The load reports have omitted started requests for `QUEUED_S`."""
         self.changed_at = asyncio.get_running_loop().time()
         self.is_started = asyncio.Event()
+        self._was_congested = _is_congested(load, 0)
         self._client = client
         conversation = build_probe_conversation(info)
         max_tokens = min(PROBE_TOKENS, (info.context_tokens or 2 * PROBE_TOKENS) // 2)
@@ -92,7 +93,8 @@ class _Round:
         self.is_started.set()
 
     def is_congested(self) -> bool:
-        return _is_congested(self.load, self.unstarted_count)
+        """A queue that began in the round can consist of the calls that its probes have passed."""
+        return self._was_congested and _is_congested(self.load, self.unstarted_count)
 
     def _remove_unstarted_probe(self) -> None:
         self.unstarted_count -= 1
@@ -108,6 +110,8 @@ class SlotProbe:
         self._host, self._engine, self._client, self._info = host, engine, client, info
         self._reserve = engine.reserve
         self._is_requested = asyncio.Event()
+        self._is_limit_in_doubt = False
+        """All probes of the latest round started, but no more requests ran than before."""
         if info.kind == "vllm" and info.max_num_seqs is None:
             self._reserve.measurement = "partial"
             self._reserve.request_measurement = self._is_requested.set
@@ -129,8 +133,10 @@ class SlotProbe:
             # Behind a load balancer, a partial measurement would hold streams for further rounds.
             if probes and probes.is_underreported and reserve.measurement != "complete":
                 is_kept = False
-            if not is_kept:
-                slot_count = probes.measured_count if probes else 0
+            slot_count = probes.measured_count if probes else 0
+            # A probe can take the slot of a call that has ended, which refutes no limit.
+            self._is_limit_in_doubt = measurement == "partial" and slot_count <= earlier_count
+            if not (is_kept or (self._is_limit_in_doubt and reserve.measurement == "complete")):
                 update = partial(self._apply_measurement, measurement, slot_count)
                 self._host.update_engine(engine, update)
             has_risen = reserve.measured_count > earlier_count
@@ -164,10 +170,13 @@ class SlotProbe:
         self._engine.advance(now)
 
     def _count_probes(self) -> int:
-        slot_count = self._reserve.measured_count + 1
-        if self._reserve.measurement == "partial":
+        reserve, open_count = self._reserve, len(self._engine.requests.by_attempt)
+        slot_count = reserve.measured_count + 1
+        if reserve.measurement == "partial" or self._is_limit_in_doubt:
             slot_count = math.ceil(HEADROOM_RATIO * self._count_needed_slots())
-        return min(max(slot_count - len(self._engine.requests.by_attempt), 1), MAX_PROBE_COUNT)
+        if self._is_limit_in_doubt:  # Further requests can wait, and a probe passes them.
+            open_count = min(open_count, reserve.measured_count)
+        return min(max(slot_count - open_count, 1), MAX_PROBE_COUNT)
 
     def _count_needed_slots(self) -> int:
         stream_count = min(self._reserve.count_streams(), self._engine.requests.slots.count)
