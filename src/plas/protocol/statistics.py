@@ -37,6 +37,9 @@ BATCH_REASON = "batch_capacity"
 """The reason of each rejection of a batch program for load."""
 SERVER_FAILURE_PREFIX = "the server failed: "
 """Starts the cause of an attempt that counts as an error of its engine even if it is `aborted`."""
+LAYOUT_PROBLEM = (
+    "the changed cells or `shard_count` of its file take effect only with `plas resize`"
+)
 
 ShardState = Literal["serving", "overloaded", "no_engines", "store_unavailable"]
 

@@ -35,7 +35,7 @@ from plas.gateway.operations.shard_states import (
 from plas.gateway.operations.tiers import TierStatus, summarize_tiers
 from plas.protocol.models import ModelEntry, ModelTable
 from plas.protocol.slots import CellEntry, SlotMap
-from plas.protocol.statistics import BatchLoad, GetStats, ShardStats
+from plas.protocol.statistics import LAYOUT_PROBLEM, BatchLoad, GetStats, ShardStats
 from plas.protocol.tiers import TierKind
 from plas.runtime.health import UNAVAILABLE_STATES
 
@@ -183,6 +183,8 @@ def build_cluster_status(
         if shard.stats and (counts := shard.stats.load.missing_node_counts)
     }
     node_problems = merge_node_problems(observed_shards, slot_map.get_fleet_version())
+    if slot_map.resize is not None:  # A scheduler's report can be from just before its start.
+        node_problems = [item for item in node_problems if item.description != LAYOUT_PROBLEM]
     counters: Counter[str] = Counter()
     for stats in answers:
         counters.update(stats.counters)

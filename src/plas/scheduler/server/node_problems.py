@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from plas.protocol import rpc
 from plas.protocol.slots import SlotMap
-from plas.protocol.statistics import ConfigStatus
+from plas.protocol.statistics import LAYOUT_PROBLEM, ConfigStatus
 from plas.protocol.wire import Ping
 from plas.runtime.config import ClusterConfig, ConfigError
 from plas.runtime.models import plan_model_table
@@ -52,7 +52,7 @@ class ConfigCheck:
             self._applied_shard_counts = counts
         if counts == self._applied_shard_counts or slot_map.resize is not None:
             return ""
-        return "the changed cells or `shard_count` of its file take effect only with `plas resize`"
+        return LAYOUT_PROBLEM
 
     def _check_models(self, slot_map: SlotMap) -> str:
         table = slot_map.model_table
