@@ -1,6 +1,7 @@
 """A connection's output keeps its order while parts of it move to files."""
 
 import asyncio
+import os
 
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -17,10 +18,10 @@ def test_queue_returns_its_input_and_counts_its_files(steps):
         queue, expected, spooled_counts = OutputQueue(), bytearray(), []
         for step in (*steps, "wait", *["take"] * 200):
             if step == "take":
-                previous_bytes, block = queue.spooled_bytes, queue.take_block(7)
+                previous_bytes, block = queue.file_bytes, queue.take_block(7)
                 assert expected.startswith(block) and bool(block) == bool(expected)
                 del expected[: len(block)]
-                spooled_counts.append(queue.spooled_bytes - previous_bytes)
+                spooled_counts.append(queue.file_bytes - previous_bytes)
             elif step == "spool":
                 queue.start_spooling(spooled_counts.append)
             elif step == "wait":
@@ -29,7 +30,10 @@ def test_queue_returns_its_input_and_counts_its_files(steps):
             else:
                 queue.append(step)
                 expected += step
-            assert 0 <= sum(spooled_counts) == queue.spooled_bytes <= queue.size_bytes
+            files = [file for file in queue._files if file is not queue._writing]
+            file_bytes = sum(os.fstat(file.fileno()).st_size for file in files)
+            assert sum(spooled_counts) == queue.file_bytes == file_bytes
+            assert queue.spooled_bytes == file_bytes - sum(file.tell() for file in files)
             assert queue.size_bytes == len(expected)
         assert not expected
 

@@ -98,7 +98,7 @@ class HttpConnection(asyncio.Protocol):
             self._socket.detach()
         self.server.connections.discard(self)
         self.server.release_unsent_bytes(self)
-        self.server.spooled_bytes -= self._output.spooled_bytes
+        self.server.spooled_bytes -= self._output.file_bytes
         self._output.clear()
         on_output_loss, self._on_output_loss = self._on_output_loss, None
         if on_output_loss is not None:
@@ -289,14 +289,14 @@ class HttpConnection(asyncio.Protocol):
 
     def _write_output(self) -> None:
         output, transport = self._output, self._transport
-        self.server.spooled_bytes -= output.spooled_bytes
+        self.server.spooled_bytes -= output.file_bytes
         try:
             while output.size_bytes and not (self._is_blocked or transport.is_closing()):
                 transport.write(output.take_block(WRITE_BYTES))
         except OSError as error:
             logger.warning("cannot read a response from its temporary file: %s", error)
             self.reset()
-        self.server.spooled_bytes += output.spooled_bytes
+        self.server.spooled_bytes += output.file_bytes
         if not output.size_bytes:
             self._on_output_loss = None
             if self._needs_eof and not transport.is_closing():
@@ -310,13 +310,13 @@ class HttpConnection(asyncio.Protocol):
         else:
             self._end_spooling(None)
 
-    def _end_spooling(self, spooled_bytes: int | None) -> None:
-        if spooled_bytes is None:
+    def _end_spooling(self, file_bytes: int | None) -> None:
+        if file_bytes is None:
             logger.warning("closing a connection: its unread response takes memory from others")
             self.reset()
             return
-        self.server.spooled_bytes += spooled_bytes
-        if spooled_bytes and self.server.is_blocked(self):
+        self.server.spooled_bytes += file_bytes
+        if self.server.is_blocked(self):
             self._record_unsent_bytes()
 
     def _record_unsent_bytes(self) -> None:

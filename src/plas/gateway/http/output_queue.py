@@ -23,7 +23,7 @@ def _write_file(data: bytes) -> IO[bytes]:
 class OutputQueue:
     """Its oldest part can be in temporary files, which have no name."""
 
-    __slots__ = ("_files", "_tail", "_writing", "size_bytes", "spooled_bytes")
+    __slots__ = ("_files", "_tail", "_writing", "file_bytes", "size_bytes", "spooled_bytes")
 
     def __init__(self) -> None:
         self._files: list[IO[bytes]] = []
@@ -33,6 +33,8 @@ class OutputQueue:
         self.size_bytes = 0
         self.spooled_bytes = 0
         """The part of `size_bytes` that takes no memory."""
+        self.file_bytes = 0
+        """The size of the files, which includes the parts that have been taken."""
 
     def append(self, data: bytes) -> None:
         self._tail += data
@@ -47,7 +49,8 @@ class OutputQueue:
                 if not self.size_bytes:
                     self.clear()
                 return block
-            self._files.pop(0).close()
+            with self._files.pop(0) as file:
+                self.file_bytes -= file.tell() * (file is not self._writing)
         tail_block = self._tail[:max_bytes]
         del self._tail[:max_bytes]
         self.size_bytes -= len(tail_block)
@@ -57,12 +60,12 @@ class OutputQueue:
         while self._files:
             self._files.pop().close()
         self._tail.clear()
-        self.size_bytes = self.spooled_bytes = 0
+        self.size_bytes = self.spooled_bytes = self.file_bytes = 0
 
     def start_spooling(self, on_end: Callable[[int | None], None]) -> None:
         """Move the resident part to a file.
 
-        `on_end` gets the growth of `spooled_bytes`, or None if the queue must be cleared.
+        `on_end` gets the growth of `file_bytes`, or None if the queue must be cleared.
         """
         if self._writing is not None or not self._tail:
             return
@@ -79,9 +82,10 @@ class OutputQueue:
             if resident.closed:
                 file.close()
                 return
-            self._files[-1], added_bytes = file, len(data) - file.seek(resident.tell())
-            self.spooled_bytes += added_bytes
-            on_end(added_bytes)
+            self._files[-1] = file
+            self.spooled_bytes += len(data) - file.seek(resident.tell())
+            self.file_bytes += len(data)
+            on_end(len(data))
 
         loop = asyncio.get_running_loop()
         loop.run_in_executor(None, _write_file, data).add_done_callback(replace_resident)
