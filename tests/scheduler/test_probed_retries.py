@@ -227,3 +227,39 @@ def test_only_a_marked_retry_joins_a_result_whose_response_was_cut(harness, gate
     report_result(harness, send_large_result(harness, gateways, tick_count), is_waiting=False)
     assert get_call_id(gateways.submit(FIRST_PEER, "other")[0]) == "other"
     assert get_call_id(gateways.submit(FIRST_PEER, "retry", is_retry=True)[0]) == "first"
+
+
+@pytest.mark.parametrize("call_id", ["first", "retry"])
+@pytest.mark.parametrize("is_final", [False, True])
+@pytest.mark.parametrize("event", ["report", "report after a takeover", "unsubscription"])
+def test_former_gateway_gives_no_retry_the_result_of_a_proxys_resend(
+    harness, gateways, call_id, is_final, event
+):
+    first = gateways.submit(FIRST_PEER, "first", ends_program=True)
+    if call_id == "retry":
+        gateways.unsubscribe(FIRST_PEER, first)
+        first = gateways.submit(FIRST_PEER, "retry", is_retry=True)
+    harness.shard.handle_disconnect(FIRST_PEER, is_silent=True)
+    if is_final:
+        harness.host.complete_next(text="x" * MIN_BULK_BYTES)
+    replies = gateways.submit(SECOND_PEER, call_id, is_retry=call_id == "retry")
+    if not is_final:
+        harness.host.complete_next(text="x" * MIN_BULK_BYTES)
+    gateways.answer_probes(SECOND_PEER)
+    assert (replies[-1].call.call_id, replies[-1].call.status) == ("first", "completed")
+    gateways.advance(20)
+    route = first[0].request_id, 0, "t", "program-first"
+    if event == "report after a takeover":
+        harness.restart()
+    if event == "unsubscription":
+        resent_request = calls.GetCall(*route, "first", calls.Wait.FINAL, claimant=call_id)
+        messages = [resent_request, calls.Unsubscribe(*route)]
+    else:
+        messages = [calls.AbandonCall(*route, "first", call_id, b"body")]
+    for message in messages:
+        harness.shard.handle_request(FIRST_PEER, message, harness.now)
+        harness.commit()
+    other = gateways.submit(SECOND_PEER, "other", is_retry=True)
+    gateways.answer_probes(SECOND_PEER)
+    gateways.advance(20)
+    assert get_call_id(other[0]) == "other"

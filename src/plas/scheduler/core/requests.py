@@ -146,6 +146,7 @@ class RequestHandler:
         if call is not None:
             if request.retry_key:
                 _check_claimant(target, request.call_id, request.call_id)
+                self._abandoned.record_repeat(target, request.call_id)
             self._admission.record_resubmission(target, request, call, now)
             self._watch_call(target, call, waiter, now, is_resend=bool(request.retry_key))
         elif _repeats_expired_call(program, request, is_root_outdated):
@@ -207,7 +208,8 @@ class RequestHandler:
             if not program.is_live:
                 submission.reserve_snapshot(self._commits, program)
             self._abandoned.remove_request(peer, request.request_id, Abandonment.GATEWAY_LOST, now)
-            self._abandoned.add_result(program, call, request.retry_key, now)
+            if request.claimant not in program.record.claimants:  # See `record_repeat`.
+                self._abandoned.add_result(program, call, request.retry_key, now)
 
     def _watch_call(
         self,

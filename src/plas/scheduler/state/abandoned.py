@@ -182,11 +182,24 @@ class AbandonedCalls:
             )
             self._start_delivery(entry, waiter, needs_probe=True)
 
+    def record_repeat(self, program: Program, claimant: str) -> None:
+        """A proxy can have sent the request to two gateways, of which only one reaches the client.
+
+        The other one does not know that, so its report of an unreceived result proves nothing.
+        """
+        if program.is_live and claimant not in program.record.claimants:
+            program.record.claimants[claimant] = claimant
+            self._commits.mark_changed(program)
+
     def record_resend(self, program: Program, call_id: str, waiter: Waiter) -> None:
         """Keep an unreceived result for a retry, until `waiter`, its request's resend, has it."""
         key = (program.tenant, program.program_id, call_id)
         if sent := self._sent_results.get(key):
-            self._start_delivery(sent[0], waiter, needs_probe=False)
+            sent_entry, delivery = sent
+            if delivery.is_sent and delivery.peer != waiter.peer:  # It can have reached the client.
+                self._end_delivery(key, sends_result=False)
+            else:
+                self._start_delivery(sent_entry, waiter, needs_probe=False)
         elif entry := self._by_call.get(key):
             self._remove(entry)
             self._start_delivery(entry, waiter, needs_probe=False)
@@ -254,8 +267,10 @@ class AbandonedCalls:
         entry = self._find_repeated_call(request)
         if entry is None:
             return None
-        self._remove(entry)
         program, call_id = entry.program, entry.call_id
+        if _has_same_id(entry, request):
+            self.record_repeat(program, request.call_id)
+        self._remove(entry)
         program.record.claimants[call_id] = request.call_id
         if isinstance(entry.call, CallSummary):
             entry.retry_key = request.retry_key
@@ -315,17 +330,13 @@ class AbandonedCalls:
         self._forget_if_unused(program)
 
     def _find_repeated_call(self, request: Submit) -> AbandonedCall | None:
-        """The resend of the request that a call has lost needs no mark, since it has the same ID.
-
-        The ID of the call is longer if the gateway has bound it to a root.
-        """
+        """The resend of the request that a call has lost needs no mark, as it has the same ID."""
         if entry := self._find_claimable(request.tenant, _build_claim_key(request), is_retry=True):
             return entry
         entry = self._find_claimable(request.tenant, request.retry_key, is_retry=True)
         if entry is None or request.is_retry or not entry.needs_marked_retry:
             return entry
-        last_id = entry.program.record.claimants.get(entry.call_id, entry.call_id)
-        return entry if last_id.startswith(request.call_id) else None
+        return entry if _has_same_id(entry, request) else None
 
     def _find_claimable(
         self, tenant: str, retry_key: bytes, is_retry: bool
@@ -364,6 +375,12 @@ class AbandonedCalls:
             del self._by_retry_key[program.tenant, entry.retry_key]
         program.abandonments.pop(entry.call_id, None)
         self._commits.mark_changed(program)
+
+
+def _has_same_id(entry: AbandonedCall, request: Submit) -> bool:
+    """The ID of the call is longer if the gateway has bound it to a root."""
+    last_id = entry.program.record.claimants.get(entry.call_id, entry.call_id)
+    return last_id.startswith(request.call_id)
 
 
 def _build_claim_key(request: Submit) -> bytes:

@@ -205,7 +205,8 @@ class ProgramRecord(Record):
     """The requested names, as releases 0.3.0 and 0.4.0 have recorded them."""
     abandonments: list[AbandonmentRecord] = []
     claimants: dict[str, str] = {}
-    """For each call that a retry has claimed, the generated call ID of the latest such retry."""
+    """For each call that a retry has claimed, the generated call ID of the latest such retry. The
+    generated call ID of a request that was submitted twice, as by a proxy, maps to itself."""
     reserved_time: float | None = None
     """Store schemas 12 to 14 have a value in this position."""
     resubmission_hashes: tuple[bytes, ...] = ()
