@@ -7,9 +7,11 @@ import pytest
 from plas.protocol import calls
 from plas.protocol.engines import Dispatch, Progress
 from plas.protocol.message_sizes import MIN_BULK_BYTES
-from plas.protocol.moves import Redirect
+from plas.protocol.moves import ExportProgram, Move, Redirect
+from plas.protocol.routing import SUCCESSOR_SEPARATOR, build_program_key
 from plas.scheduler.state.deliveries import LARGE_RESULT_TICKS
 from tests.scheduler import shard_harness
+from tests.scheduler.guarded_shard import patch_slot_guard
 from tests.scheduler.test_retries import submit
 from tests.scheduler.test_undelivered_results import get_call_id, resend
 
@@ -263,3 +265,24 @@ def test_former_gateway_gives_no_retry_the_result_of_a_proxys_resend(
     gateways.answer_probes(SECOND_PEER)
     gateways.advance(20)
     assert get_call_id(other[0]) == "other"
+
+
+@pytest.mark.parametrize("is_returned", [False, True])
+def test_export_keeps_a_returned_result_for_a_retry(build_harness, monkeypatch, is_returned):
+    def export_program(program_id, **fields):
+        move = Move(build_program_key("t", program_id), 1, 1, (0, 0), (1, 0), **fields)
+        request = ExportProgram(-1, 0, move, 0, defers_calls=False)
+        harness.shard.handle_resize_request(FIRST_PEER, request, harness.now)
+        harness.commit()
+        return harness.replies[-1][-1].status
+
+    patch_slot_guard(monkeypatch)
+    harness = build_harness()
+    first = send_large_result(harness, Gateways(harness, monkeypatch))
+    if is_returned:
+        report_result(harness, first, is_waiting=True)
+    export_program("program-first")
+    assert type(first[-1]) is (Redirect if is_returned else calls.CallState)
+    fields = {"call_keys": (bytes(16),), "retry_key": b"body", "is_retry": True}
+    status = export_program(f"program-first{SUCCESSOR_SEPARATOR}retry", **fields)
+    assert (status == "retried") == is_returned

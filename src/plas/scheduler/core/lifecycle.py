@@ -166,6 +166,7 @@ class Lifecycle:
         self, program: Program, build_redirect: Callable[[int], AnyReply], now: float
     ) -> bool:
         """Store `program` with its open calls for another shard, unless the next commit is full."""
+        self._abandoned.redirect_returned_results(program, now)
         if not self._programs.prepare_export(program):
             return False
         self._waiters.answer_all(program, build_redirect)

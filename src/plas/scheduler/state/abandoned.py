@@ -239,8 +239,14 @@ class AbandonedCalls:
         for delivery in self.deliveries.take_expired():
             self._end_delivery(delivery.call_key, sends_result=False)
         for delivery in self.deliveries.list_overdue():
-            self.remove_request(delivery.peer, delivery.request_id, Abandonment.GATEWAY_LOST, now)
-            self._commits.add_reply(delivery.peer, Redirect(delivery.request_id, map_version=-1))
+            self._redirect_request(delivery, now)
+
+    def redirect_returned_results(self, program: Program, now: float) -> None:
+        """Call this before an export, which carries abandonments but no deliveries."""
+        for call_id in list(program.history) if program.sent_result_count else ():
+            sent = self._sent_results.get((program.tenant, program.program_id, call_id))
+            if sent and self.deliveries.is_returned(sent[1]):
+                self._redirect_request(sent[1], now)
 
     def get_abandonment_time(self, call: OpenCall) -> float:
         """Return a value of `clock_s`, or infinity if `call` is not abandoned."""
@@ -305,6 +311,10 @@ class AbandonedCalls:
     def _find_entry(self, call: OpenCall) -> AbandonedCall | None:
         program = call.program
         return self._by_call.get((program.tenant, program.program_id, call.record.call_id))
+
+    def _redirect_request(self, delivery: Delivery, now: float) -> None:
+        self.remove_request(delivery.peer, delivery.request_id, Abandonment.GATEWAY_LOST, now)
+        self._commits.add_reply(delivery.peer, Redirect(delivery.request_id, map_version=-1))
 
     def _start_delivery(self, entry: AbandonedCall, waiter: Waiter, needs_probe: bool) -> None:
         key = entry.get_key()

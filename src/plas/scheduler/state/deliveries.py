@@ -65,6 +65,9 @@ class Deliveries:
             self.add_delivery(delivery)
             self._returned.setdefault(peer, {})[delivery] = None
 
+    def is_returned(self, delivery: Delivery) -> bool:
+        return delivery in self._returned.get(delivery.peer, ())
+
     def remove_delivery(self, delivery: Delivery, sends_result: bool) -> None:
         """`sends_result` applies to a result that is being withheld."""
         peer = delivery.peer
