@@ -118,6 +118,7 @@ Another model planted further defects, and repeated the runs of CI. The three hi
 | `promise_check` missed a marked retry that did not join after its gateway's kill or pause in mid-run, or after a timeout 0.7 s before the run's end | A reply counts as lost only from 0.25 s before that end, or after a network fault of the gateway. `stock_clients` has the same rule, and reports a gateway that ignores the retry's mark |
 | It missed a follow-up's 429 if a later resend ended the program | The missed answer's request must precede the 429 |
 | It reported nine calls without an ID that still waited 130 s after the last fault. api.md allows 600 s | It waits that much longer, and allows work only in the first 90 s |
+| It reported two displaced attempts that their hosts had returned 1 and 3 ms after the server's end | A return within 0.25 s of that end excuses a completed run. This loosening has had no review |
 | `stock_clients` reported a rerun in one of five runs. The host had ended the attempt as the server finished it, probably for a move from a slow server | Only a run whose end the host has read counts. A patch makes the host log that |
 | It reported a wrong prompt, because a retry now [keeps streamed tool call IDs](bugs/retry-changes-tool-call-id.md), also with another output | The mock derives the IDs from the prompt alone. With more server faults, 2 reports became 0 |
 

@@ -9,7 +9,7 @@ from itertools import pairwise
 from .fleet import MOCK_MODELS, SIMULATED_MODELS
 from .mock_server import build_arguments, build_reasoning, extend_digest, hash_text
 from .record import Index, compute_service_us, get_error_code, get_program_key, is_rejected
-from .reruns import can_start_call, is_overtaken, list_causes
+from .reruns import CLOSE_DELAY_S, can_start_call, is_overtaken, list_causes
 
 GRANT_US = 250_000
 MAX_BOUND_S = 1013
@@ -448,8 +448,11 @@ class Checker(Index):
     def was_returned(self, events, run):
         """Return whether the host has given up `run` for a call of a higher priority."""
         has_id = events[0].get("has_id", True)
-        return run["outcome"] != "completed" and any(
-            "is_returned" in line and run["time"] - 1 < line["time_unix_s"] < run["end"] + 3
+        start, end = run["time"] - 1, run["end"] + 3
+        if run["outcome"] == "completed":  # The host's close can cross the server's response.
+            start, end = run["end"] - CLOSE_DELAY_S, run["end"] + CLOSE_DELAY_S
+        return any(
+            "is_returned" in line and start < line["time_unix_s"] < end
             for key in set(map(get_program_key, events))
             for (call_id, _, _), lines in self.attempts[key].items()
             if call_id[1:] == str(run["operation"]) or not has_id

@@ -11,7 +11,7 @@ DRAIN_TIMEOUT_S = 10
 CANCELLATION_DELAY_S = 10
 """After its client has disconnected, a call without an ID waits this long for a retry."""
 CLOSE_DELAY_S = 0.25
-"""The time in which a shard learns that a client has left, or that a gateway has failed."""
+"""The time in which a node learns that its peer has closed a connection or has failed."""
 SHARD_ROLES = ("db", "sch", "all")
 
 
