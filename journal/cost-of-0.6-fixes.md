@@ -40,19 +40,26 @@ The median CPU time is now 9% above 0.5.0's for native calls and 10% for streams
 
 ## The policy
 
-`plas simulate` on 16 engines and fresh seeds. Each entry is the short programs' p99 slowdown, and no program was rejected.
+The target is a short programs' p99 slowdown within 3% of 0.5.0's. **`mixed-models` misses it on one seed of three; the other workloads meet it.**
+Both versions simulated the same files on 16 engines, for four periods. The seeds are 7741, 7742 and 7743, which chose no constant.
 
-| Workload | Seed | 0.5.0 | 7d2a35cc | With the [fixed bound](fixed-bound.md) |
-|---|---|---|---|---|
-| `swing` at 0.60 | 9201 | 2.58 | 2.58 | 2.58 |
-| `rollouts` | 9202 | 2.75 | 2.74 | 2.74 |
-| `mixed-models` | 9203 | 2.62 | 2.63 | 2.63 |
-| Claude Code at 0.50 on `shared-cache-ssd`, four periods | 9204, 9206, 9207 | 2.59, 2.56, 2.71 | 2.85, 2.56, 2.73 | 2.74, 2.56, 2.73 |
+| Workload | 0.5.0 | 733136fb | Change |
+|---|---|---|---|
+| `swing` at 0.60 | 2.55, 2.63, 2.57 | 2.54, 2.61, 2.57 | 0%, −1%, 0% |
+| Claude Code at 0.50 on `shared-cache-ssd`, with `--stock-engines --no-finish` | 2.63, 2.79, 2.73 | 2.63, 2.61, 2.80 | 0%, −6%, +2.6% |
+| `rollouts` at 0.60 | 2.80, 2.78, 2.82 | 2.81, 2.81, 2.81 | 0%, +1%, 0% |
+| `mixed-models` at 0.60 | 2.90, 8.45, 2.81 | 2.90, **50.5**, 2.82 | 0%, **+500%**, 0% |
+| Its programs that were rejected at least once | 0.25%, 1.00%, 0% | 0.42%, 3.32%, 0.02% | |
 
-Claude Code's mean rose by 2.2%, and its worst seed by 6%. About 32 programs set that percentile, and these three seeds also chose the reserve's delay of 5 s. The first three rows
-ran before that delay and the change to admission, which need a tier and an overload. Mean completion times stayed within 0.3%.
+The other workloads reject no interactive program, and their mean completion times stay within about 1%. On seed 7742, a peak overloads `mixed-models` on both versions. Once over 1% of the
+programs are rejected, their waits set the p99. Goodput falls from 0.983 to 0.964 there, and the mean completion time rises from 330 s to 339 s.
 
-Two costs lie outside these workloads, each from one run. Claude Code on `tiered-cache` went from 2.21 to 2.32, and `swing` at 0.68 on 3 engines from 1.0% to 2.3% of rejected programs.
+No run has attributed the further rejections. The candidates are the [expected service that counts as backlog](fixed-bound.md#fan-outs-that-admission-did-not-see) after a rejection,
+and the rule for [linked models](fixed-bound.md#linked-models). Both remain, because they fix stalls.
+
+The simulator also takes 13 to 34% more CPU time per call than 0.5.0's, most for Claude Code. The machine was loaded.
+
+Two costs lie outside these workloads, each from one run of an earlier commit. Claude Code on `tiered-cache` went from 2.21 to 2.32, and `swing` at 0.68 on 3 engines from 1.0% to 2.3% of rejected programs.
 
 ## Zone cuts
 
