@@ -83,6 +83,7 @@ DROPPABLE_FIELDS = {
             "protocol.Admitted.09",
             "protocol.Call.22",
             "protocol.Submit.43",
+            "scheduler.CallRecord.32",
             "scheduler.CallSummary.21",
         ),
         "without it, a follow-up is not checked against a restore",

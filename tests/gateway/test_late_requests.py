@@ -78,9 +78,8 @@ def test_one_delayed_announcement_does_not_make_a_change_look_older(scripted):
     request = scheduler.receive(calls.DeleteProgram)
     scheduler.send(Announcement({0: 1}, [], wall_time=-500))
     scheduler.send(Redirect(request.request_id, 0))
-    assert scheduler.receive(calls.DeleteProgram).arrived_at == pytest.approx(
-        request.arrived_at, abs=100
-    )
+    arrived_at = scheduler.receive(calls.DeleteProgram).arrived_at
+    assert request.arrived_at - 100 < arrived_at <= request.arrived_at
 
 
 @pytest.mark.parametrize("epoch", [1, 2])

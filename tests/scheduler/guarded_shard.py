@@ -24,5 +24,6 @@ def patch_slot_guard(monkeypatch):
     """Give the shards of later harnesses a guard that redirects no request."""
     slot_maps = SlotMapCache(build_initial_map([CellEntry(1)]))
     guard = Mock(address=(0, 0), slot_maps=slot_maps, **{"find_redirect.return_value": None})
+    guard.get_new_call_version.return_value = guard.get_min_call_version.return_value = 0
     guard.transferred_keys = TransferredKeys(slot_maps)
     monkeypatch.setattr(shard_harness, "Shard", partial(shard_harness.Shard, guard=guard))

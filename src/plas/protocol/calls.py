@@ -355,9 +355,10 @@ class Call(msgspec.Struct, array_like=True, gc=False):
     is_batch: bool = False
     """That of its program."""
     recovery_version: int = 0
-    """The store's when the call became final, or the current one. It is 0 before fleet version 6.
+    """Of the fleet's last recovery at its admission, or of its store's while it was open.
 
-    It tells an output apart from another one of the same call that a restore has rolled back."""
+    It tells an output apart from another one of the same call that a restore has rolled back. It
+    is 0 before fleet version 6."""
 
 
 class CallHashes(msgspec.Struct, array_like=True, gc=False):

@@ -123,7 +123,6 @@ class Shard:
         commits.trace_sink = trace_sink
         self.hosts = HostLinks(index, self.epoch, commits, usage_origin)
         self.hosts.recovery_version = recovery_version
-        commits.recovery_version = guard.get_output_version() if guard and recovery_version else 0
         is_stepwise = replay is not None
         replay = replay or Replay(acquisition.records if acquisition else ())
         if replay.shard and replay.shard.recovery_version != recovery_version:
@@ -284,6 +283,7 @@ class Shard:
             undo_move=self._undo_move,
         )
         self._takeover = ProgramTakeover(
+            min_call_version=guard.get_min_call_version() if guard else 0,
             commits=commits,
             pools=pools,
             programs=programs,

@@ -34,6 +34,7 @@ def describe_open_call(call: OpenCall, now: float) -> Call:
         created_unix_s=record.created_unix_s,
         response_id=record.response_id,
         is_batch=call.program.record.is_batch,
+        recovery_version=record.recovery_version,
     )
 
 
@@ -64,6 +65,7 @@ def describe_completed_call(call: OpenCall, report: Finished, now: float) -> Cal
         created_unix_s=record.created_unix_s,
         response_id=record.response_id,
         is_batch=call.program.record.is_batch,
+        recovery_version=record.recovery_version,
     )
 
 

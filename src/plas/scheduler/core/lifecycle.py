@@ -324,7 +324,6 @@ class Lifecycle:
         program, record, status = call.program, call.record, result.status
         pool = self._pools[call.member.model]
         result.sequence = len(program.history) + 1
-        result.recovery_version = self._commits.recovery_version
         summary = CallSummary(
             record.call_id,
             record.index,
@@ -346,7 +345,7 @@ class Lifecycle:
             request_hash=record.request_hash,
             variant=record.variant,
             retains_prompt=record.retains_prompt,
-            recovery_version=result.recovery_version,
+            recovery_version=record.recovery_version,
         )
         call.phase = CallPhase.FINAL
         del program.open_calls[record.call_id]

@@ -24,14 +24,18 @@ class SlotGuard:
         """A resize ID, a source, and a program key or call keys that this source lacks."""
         self.transferred_keys = TransferredKeys(slot_maps)
 
-    def get_output_version(self) -> int:
-        """Return the `Call.recovery_version` of the shard's new results.
+    def get_new_call_version(self) -> int:
+        """Return the `Call.recovery_version` of a call that is admitted now."""
+        slot_map = self.slot_maps.current
+        is_enabled = slot_map.get_fleet_version() >= VERSIONED_OUTPUT_VERSION
+        return slot_map.last_recovery_version if is_enabled else 0
+
+    def get_min_call_version(self) -> int:
+        """An open call from before the store's recovery can have had a result that is lost.
 
         An added cell has a recovery version too, which no recovery has written.
         """
-        slot_map = self.slot_maps.current
-        is_enabled = slot_map.get_fleet_version() >= VERSIONED_OUTPUT_VERSION
-        return min(self._recovery_version, slot_map.last_recovery_version) if is_enabled else 0
+        return self._recovery_version and min(self._recovery_version, self.get_new_call_version())
 
     def owns_slot(self, key: str) -> bool:
         return self.slot_maps.current.locate_key(key) == self.address

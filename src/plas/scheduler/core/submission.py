@@ -257,17 +257,13 @@ def build_call_record(
     )
 
 
-def check_parent_version(program: Program, request: Submit, open_version: int) -> None:
-    """Raise `RequestError` if `request` continues another output of its parent than the stored one.
-
-    `open_version` is the `Call.recovery_version` that an open parent will get.
-    """
+def check_parent_version(program: Program, request: Submit) -> None:
+    """Raise `RequestError` if `request` continues a rolled-back output of its parent."""
     if request.parent is None or request.parent_recovery_version is None:
         return
-    parent = find_call(program, request.parent)
-    version = parent.recovery_version if isinstance(parent, CallSummary) else open_version
-    if version != request.parent_recovery_version:
-        raise RequestError("unknown_dependency", ROLLED_BACK_CAUSE)
+    for parent in iterate_records(program, [request.parent]):
+        if parent.recovery_version != request.parent_recovery_version:
+            raise RequestError("unknown_dependency", ROLLED_BACK_CAUSE)
 
 
 def require_prompt_text(program: Program, summary: CallSummary) -> None:

@@ -19,6 +19,7 @@ class ProgramTakeover:
     def __init__(
         self,
         *,
+        min_call_version: int,
         commits: CommitQueue,
         pools: ModelPools,
         programs: Programs,
@@ -29,6 +30,7 @@ class ProgramTakeover:
         abandoned: AbandonedCalls,
         time_scale: float,
     ) -> None:
+        self._min_call_version = min_call_version
         self._commits = commits
         self._pools = pools
         self._programs = programs
@@ -54,6 +56,7 @@ class ProgramTakeover:
             program.record.has_partial_history |= shift_s > 0
             self._commits.mark_changed(program)  # The next commit changes the log's clock.
         for call_record in record.calls:
+            call_record.recovery_version = max(call_record.recovery_version, self._min_call_version)
             call = OpenCall(program, program.get_member(call_record.model), call_record)
             call.runnable_at = min(call_record.admitted_at, now)
             call.wait_started_at = min(call_record.wait_started_at, now)

@@ -62,7 +62,7 @@ class Waiters:
     def add_call_waiter(self, call: OpenCall, waiter: Waiter, now: float) -> None:
         record, request_id, commits = call.record, waiter.request_id, self._commits
         if not waiter.wait:
-            self._send_open_state([waiter], call, now)
+            self._send_call_state([waiter], describe_open_call(call, now))
             return
         if waiter.wait != Wait.FINAL:
             reply = Admitted(
@@ -75,7 +75,7 @@ class Waiters:
                 record.created_unix_s,
                 record.response_id,
                 call.program.record.is_batch,
-                commits.recovery_version,
+                record.recovery_version,
             )
             commits.add_reply(waiter.peer, reply)
         waiter.target = call
@@ -99,7 +99,7 @@ class Waiters:
 
     def answer_polls(self, call: OpenCall, now: float) -> None:
         if call.polls:
-            self._send_open_state(call.polls, call, now)
+            self._send_call_state(call.polls, describe_open_call(call, now))
             call.polls = None
 
     def tick(self, now: float) -> None:
@@ -298,11 +298,6 @@ class Waiters:
             call.record.attempt_count,
         )
         self._commits.add_preview(waiter, reply)
-
-    def _send_open_state(self, waiters: list[Waiter], call: OpenCall, now: float) -> None:
-        state = describe_open_call(call, now)
-        state.recovery_version = self._commits.recovery_version
-        self._send_call_state(waiters, state)
 
     def _send_call_state(self, waiters: list[Waiter], state: Call) -> None:
         for index, waiter in enumerate(waiters):

@@ -141,8 +141,6 @@ class CommitQueue:
     def __init__(self, last_commit_number: int) -> None:
         self.transaction = Transaction(last_commit_number + 1)
         self.completed_number = last_commit_number
-        self.recovery_version = 0
-        """The `Call.recovery_version` of open calls and of new results."""
         self.trace_sink: list[TraceRecord] | None = None
         """Receives the `trace_records` of each commit. Without it, none are built."""
         self._messages: Messages = []

@@ -94,6 +94,8 @@ class CallRecord(Record):
     """A copy of `OpenCall.phase_times`, unless they are too short to matter."""
     retains_prompt: bool = True
     """That of `Submit`. It is true in every record before store schema 16."""
+    recovery_version: int = 0
+    """That of its `Call`."""
 
     def measure_parameters(self) -> int:
         return measure_parameters(self, self.depends_on)
